@@ -34,6 +34,7 @@ import dev.weft.sql.trino.audit.AuditedStatements;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.command.Dialect;
 import dev.weft.sql.trino.command.LateColumns;
+import dev.weft.sql.trino.command.UpdatesProperty;
 import dev.weft.sql.trino.guard.EndpointFilter;
 import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.guard.ListenerSettings;
@@ -132,6 +133,9 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(SmallStatements.Property.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(UpdatesProperty.class);
             var probes = new Probes(extensions);
             jaxrsBinder(binder).bindInstance(probes);
             binder.bind(ClusterNode.class).toInstance(node);

@@ -13,6 +13,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,23 @@ final class ClientsTest {
                 cluster.server(2).toString(),
                 SCHEMA);
         assertTranscript(Command.run(Stream.concat(start, SESSION.stream()).toList(), Map.of("no_proxy", "*")));
+    }
+
+    @Test
+    void jdbcWithExecuteUpdate() throws SQLException {
+        try (Sql updating = Sql.connect(cluster.jdbcUrl(0) + "?sessionProperties=training_as_updates:true");
+                Statement statement = updating.connection().createStatement();
+                PreparedStatement train = updating.connection().prepareStatement(TRAIN)) {
+            updating.connection().setSchema(SCHEMA);
+            assertThat(statement.executeUpdate(CREATE)).isZero();
+            assertThat(statement.executeUpdate(TRAIN)).isZero();
+            assertThat(train.executeUpdate()).isZero();
+            assertThat(updating.longValue("SELECT max(version) FROM sides.versions"))
+                    .isEqualTo(80);
+            assertThat(values(statement.executeQuery("SHOW MODELS"), "model")).contains("sides");
+            assertThatThrownBy(() -> statement.executeUpdate(CREATE))
+                    .hasMessageContaining("Model 'sides' already exists");
+        }
     }
 
     @Test

@@ -29,9 +29,10 @@ public final class ModelExtension implements Extension {
         List<List<Object>> run(Command.Context context) throws InterruptedException;
     }
 
-    private record ModelCommand(List<ColumnMetadata> columns, Weight weight, Body body) implements Command {
+    private record ModelCommand(List<ColumnMetadata> columns, Weight weight, boolean isUpdate, Body body)
+            implements Command {
         ModelCommand(List<ColumnMetadata> columns, Body body) {
-            this(columns, Weight.BRIEF, body);
+            this(columns, Weight.BRIEF, false, body);
         }
 
         @Override
@@ -76,7 +77,10 @@ public final class ModelExtension implements Extension {
             case ModelStatement.Train _ -> Command.Weight.WAITING;
             default -> Command.Weight.BRIEF;
         };
-        return new ModelCommand(command.columns(), weight, context -> {
+        boolean isUpdate = statement instanceof ModelStatement.CreateModel
+                || statement instanceof ModelStatement.Train
+                || statement instanceof ModelStatement.StopTraining;
+        return new ModelCommand(command.columns(), weight, isUpdate, context -> {
             guard.check(statement, context.scope());
             try {
                 return command.body().run(context);

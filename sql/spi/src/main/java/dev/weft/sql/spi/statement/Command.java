@@ -25,6 +25,11 @@ public interface Command {
         return Weight.BRIEF;
     }
 
+    /** Whether it is sent for what it changes, so that a client may do without its rows. */
+    default boolean isUpdate() {
+        return false;
+    }
+
     /** The shape of the result. With no columns, clients see a statement like CREATE TABLE rather than a query. */
     List<ColumnMetadata> columns();
 

@@ -53,10 +53,11 @@ public final class CommandFunction extends TableFunction<Commands.Call> implemen
         List<String> values = ARGUMENTS.stream()
                 .map(name -> Arguments.text(arguments, name).orElse(null))
                 .toList();
-        List<Descriptor.Field> fields = commands.parse(values.get(0)).columns().stream()
+        Command command = commands.parse(values.get(0));
+        List<Descriptor.Field> fields = command.columns().stream()
                 .map(column -> new Descriptor.Field(column.getName(), Optional.of(column.getType())))
                 .toList();
-        commands.announce(session);
+        commands.announce(session, command);
         return TableFunctionAnalysis.builder()
                 .returnedType(new Descriptor(fields))
                 .handle(Commands.Call.of(values.get(0), values.get(1), values.get(2)))

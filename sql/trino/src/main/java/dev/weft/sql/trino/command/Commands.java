@@ -41,7 +41,7 @@ public final class Commands {
     private final Store store;
     private final Map<String, CompletableFuture<List<List<Object>>>> running = new ConcurrentHashMap<>();
     /**
-     * The ids of the queries that return a command's rows. The most recently used are kept, and a client that waits
+     * The ids of the queries that return a command's rows, and whether each is answered as an update. The most recently used are kept, and a client that waits
      * keeps using its own.
      */
     private final Cache<String, Boolean> queriesOfCommands =
@@ -116,12 +116,16 @@ public final class Commands {
     }
 
     /** Notes, while it is being analysed, that a query returns a command's rows. */
-    void announce(ConnectorSession session) {
-        queriesOfCommands.put(session.getQueryId(), true);
+    void announce(ConnectorSession session, Command command) {
+        queriesOfCommands.put(session.getQueryId(), command.isUpdate() && UpdatesProperty.isSetIn(session));
     }
 
     boolean isCommand(String queryId) {
         return queriesOfCommands.getIfPresent(queryId) != null;
+    }
+
+    boolean isAnsweredAsUpdate(String queryId) {
+        return Boolean.TRUE.equals(queriesOfCommands.getIfPresent(queryId));
     }
 
     /** Starts a command. If Trino restarts the query, the same call arrives again and joins the first. */

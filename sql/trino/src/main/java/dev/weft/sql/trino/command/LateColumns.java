@@ -8,6 +8,7 @@ import jakarta.ws.rs.container.ContainerResponseFilter;
 /**
  * Keeps a command's columns from the client until it has succeeded. JDBC's {@code execute} returns as soon as it knows the
  * columns, so a client that sends {@code TRAIN} and never looks at the row would go on, and cancel it, before it began.
+ * It also marks the answer as an update's, if the client has set {@link UpdatesProperty}.
  */
 public final class LateColumns implements ContainerResponseFilter {
     private final Commands commands;
@@ -18,22 +19,20 @@ public final class LateColumns implements ContainerResponseFilter {
 
     @Override
     public void filter(ContainerRequestContext request, ContainerResponseContext response) {
-        if (response.getEntity() instanceof QueryResults results
-                && results.getColumns() != null
-                && (results.getNextUri() != null || results.getError() != null)
-                && (results.getData() == null || results.getData().isNull())
-                && commands.isCommand(results.getId())) {
+        if (response.getEntity() instanceof QueryResults results && commands.isCommand(results.getId())) {
+            boolean early = (results.getNextUri() != null || results.getError() != null)
+                    && (results.getData() == null || results.getData().isNull());
             response.setEntity(new QueryResults(
                     results.getId(),
                     results.getInfoUri(),
                     results.getPartialCancelUri(),
                     results.getNextUri(),
-                    null,
-                    null,
+                    early ? null : results.getColumns(),
+                    early ? null : results.getData(),
                     results.getStats(),
                     results.getError(),
                     results.getWarnings(),
-                    results.getUpdateType(),
+                    commands.isAnsweredAsUpdate(results.getId()) ? "CALL" : results.getUpdateType(),
                     results.getUpdateCount()));
         }
     }

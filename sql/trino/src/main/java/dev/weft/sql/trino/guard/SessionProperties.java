@@ -3,6 +3,7 @@ package dev.weft.sql.trino.guard;
 import static io.trino.spi.StandardErrorCode.INVALID_SESSION_PROPERTY;
 
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.trino.command.UpdatesProperty;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.SessionPropertyManager;
 import io.trino.spi.TrinoException;
@@ -18,6 +19,7 @@ public final class SessionProperties {
     /** Any value of these is safe. The limits among them can only be lowered. */
     private static final Set<String> FREE = Set.of(
             InternalQuery.REPEATABLE,
+            UpdatesProperty.NAME,
             "small_queries_on_gateway",
             "join_distribution_type",
             "join_reordering_strategy",
