@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -124,69 +125,77 @@ public record Version(
                 .toList();
     }
 
+    /** Whether training has stopped here, because the held-out loss no longer fell. */
+    public boolean stoppedEarly() {
+        return trend.filter(HoldoutTrend::stopped).isPresent();
+    }
+
     public Version measured(
             Optional<Double> newSmoothedLoss, Optional<HoldoutTrend> newTrend, Optional<HeldOut> newHeldOut) {
-        return new Version(
-                number,
-                committedAt,
-                fingerprint,
-                minCopies,
-                bytes,
-                loss,
-                job,
-                manifest,
-                newTrend,
-                newSmoothedLoss,
-                newHeldOut,
-                origin,
-                endsJob);
+        return changed(copy -> {
+            copy.smoothedLoss = newSmoothedLoss;
+            copy.trend = newTrend;
+            copy.heldOut = newHeldOut;
+        });
     }
 
     public Version asOf(Instant commitTime) {
-        return recordedAs(commitTime, manifest, minCopies, endsJob);
+        return changed(copy -> copy.committedAt = commitTime);
     }
 
     public Version endingJob() {
-        return recordedAs(committedAt, manifest, minCopies, true);
+        return changed(copy -> copy.endsJob = true);
     }
 
     /** The same bits, in other files. */
     public Version withFiles(FileRef otherManifest, int copies) {
-        return recordedAs(committedAt, otherManifest, copies, endsJob);
-    }
-
-    private Version recordedAs(Instant time, FileRef files, int copies, boolean lastOfJob) {
-        return new Version(
-                number,
-                time,
-                fingerprint,
-                copies,
-                bytes,
-                loss,
-                job,
-                files,
-                trend,
-                smoothedLoss,
-                heldOut,
-                origin,
-                lastOfJob);
+        return changed(copy -> {
+            copy.manifest = otherManifest;
+            copy.minCopies = copies;
+        });
     }
 
     /** A new version with this one's content. It has made no checks of its own, so it has no trend. */
     public Version copiedAs(long newNumber, long newJob, String fromModel) {
+        return changed(copy -> {
+            copy.number = newNumber;
+            copy.job = newJob;
+            copy.trend = Optional.empty();
+            copy.origin = Optional.of(new Origin(fromModel, number));
+            copy.endsJob = true;
+        });
+    }
+
+    private Version changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
         return new Version(
-                newNumber,
-                committedAt,
+                copy.number,
+                copy.committedAt,
                 fingerprint,
-                minCopies,
+                copy.minCopies,
                 bytes,
                 loss,
-                newJob,
-                manifest,
-                Optional.empty(),
-                smoothedLoss,
-                heldOut,
-                Optional.of(new Origin(fromModel, number)),
-                true);
+                copy.job,
+                copy.manifest,
+                copy.trend,
+                copy.smoothedLoss,
+                copy.heldOut,
+                copy.origin,
+                copy.endsJob);
+    }
+
+    /** The fields in which a copy of this record may differ. It has the same content, so the others are not here. */
+    private final class Copy {
+        long number = number();
+        Instant committedAt = committedAt();
+        int minCopies = minCopies();
+        long job = job();
+        FileRef manifest = manifest();
+        Optional<HoldoutTrend> trend = trend();
+        Optional<Double> smoothedLoss = smoothedLoss();
+        Optional<HeldOut> heldOut = heldOut();
+        Optional<Origin> origin = origin();
+        boolean endsJob = endsJob();
     }
 }

@@ -70,6 +70,9 @@ final class HoldoutTest {
         long restored = last + 1;
         assertThat(whole)
                 .containsEntry("version", restored)
+                .containsEntry("iterations", last)
+                .containsEntry("stopped_early", true)
+                .containsEntry("restored_from", best)
                 .containsEntry("published", true)
                 .containsEntry(
                         "fingerprint", sql.value("SELECT fingerprint FROM whole.versions WHERE version = " + best))
@@ -77,11 +80,15 @@ final class HoldoutTest {
         assertThat(sql.rows(
                         "SELECT version, best_version, stopped_early, restored_from FROM whole.versions ORDER BY 1"))
                 .containsExactly(Arrays.asList(best, best, false, null), List.of(restored, best, true, best));
+        assertThat(sql.rows("SELECT stopped_early, restored_from FROM system.jobs WHERE model = 'whole'"))
+                .containsExactly(List.of(true, best));
 
         sql.execute("TRAIN MODEL divided TO VERSION %d WITH (nodes = 3)".formatted(last - 50));
         assertThat(row(sql, "TRAIN MODEL divided TO VERSION " + last))
                 .as("a restore never passes the target")
-                .containsEntry("version", last);
+                .containsEntry("version", last)
+                .containsEntry("stopped_early", true)
+                .containsEntry("restored_from", null);
         assertThat(row(sql, "TRAIN MODEL divided TO VERSION 100000"))
                 .containsEntry("version", restored)
                 .containsEntry("fingerprint", whole.get("fingerprint"));
@@ -92,9 +99,13 @@ final class HoldoutTest {
 
         assertThat(row(sql, "TRAIN MODEL whole TO VERSION 100000"))
                 .as("sent again")
+                .containsEntry("iterations", 0L)
+                .containsEntry("stopped_early", true)
                 .containsEntry("version", restored);
         sql.execute("ALTER MODEL whole SET (learning_rate = 0.001)");
-        assertThat(row(sql, "TRAIN MODEL whole FOR 5 ITERATIONS")).containsEntry("version", restored + 5);
+        assertThat(row(sql, "TRAIN MODEL whole FOR 5 ITERATIONS"))
+                .containsEntry("version", restored + 5)
+                .containsEntry("stopped_early", false);
         sql.execute("UPDATE examples SET label = label WHERE id = 1");
         assertThat(row(sql, "TRAIN MODEL divided FOR 5 ITERATIONS")).containsEntry("version", restored + 5);
     }

@@ -70,6 +70,20 @@ public record Job(
         return Math.max(0, version - Math.max(0, terms.startVersion));
     }
 
+    /** How many iterations a job that has ended has committed. */
+    public long iterations() {
+        long last = ending.orElseThrow().version().map(Version::number).orElse(0L);
+        return iterationsUpTo(restoredFrom().isPresent() ? last - 1 : last);
+    }
+
+    /** The job's best version, if the job ended by restoring that. The restore took a number, but was no iteration. */
+    public Optional<Long> restoredFrom() {
+        return ending.flatMap(Ending::version)
+                .filter(this::hasMade)
+                .flatMap(Version::origin)
+                .map(Version.Origin::version);
+    }
+
     /**
      * The number of the next attempt. Nodes may remember attempts that a recovery of the catalog has lost, so the first
      * one after a recovery leaps ahead.

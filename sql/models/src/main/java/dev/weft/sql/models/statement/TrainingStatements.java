@@ -39,7 +39,9 @@ final class TrainingStatements {
             new ColumnMetadata("smoothed_loss", DOUBLE),
             new ColumnMetadata("holdout_loss", DOUBLE),
             new ColumnMetadata("published", BOOLEAN),
-            new ColumnMetadata("not_published_because", VARCHAR));
+            new ColumnMetadata("not_published_because", VARCHAR),
+            new ColumnMetadata("stopped_early", BOOLEAN),
+            new ColumnMetadata("restored_from", BIGINT));
 
     static final List<String> OPTIONS = List.of("commit_every", "nodes", "publish", "wait");
     private static final int NODES_MAX = 10_000;
@@ -117,8 +119,7 @@ final class TrainingStatements {
 
     private static List<Object> outcomeOf(Job job) {
         Job.Ending ending = job.ending().orElseThrow();
-        long iterations =
-                job.iterationsUpTo(ending.version().map(Version::number).orElse(0L));
+        long iterations = job.iterations();
         double seconds = Math.max(
                         1,
                         Duration.between(job.terms().startedAt(), ending.at()).toMillis())
@@ -150,6 +151,11 @@ final class TrainingStatements {
                 version.flatMap(Version::smoothedLoss).orElse(null),
                 version.flatMap(Version::heldOutLoss).orElse(null),
                 ending.map(Job.Ending::published).orElse(null),
-                ending.flatMap(Job.Ending::unpublishedBecause).orElse(null));
+                ending.flatMap(Job.Ending::unpublishedBecause).orElse(null),
+                version.map(Version::stoppedEarly).orElse(null),
+                version.flatMap(Version::origin)
+                        .filter(origin -> origin.model().equals(model))
+                        .map(Version.Origin::version)
+                        .orElse(null));
     }
 }

@@ -48,7 +48,9 @@ final class JobRow {
             new ColumnMetadata("smoothed_loss", DOUBLE),
             new ColumnMetadata("holdout_loss", DOUBLE),
             new ColumnMetadata("published", BOOLEAN),
-            new ColumnMetadata("not_published_because", VARCHAR));
+            new ColumnMetadata("not_published_because", VARCHAR),
+            new ColumnMetadata("stopped_early", BOOLEAN),
+            new ColumnMetadata("restored_from", BIGINT));
 
     /** The columns whose text can quote the source's rows and query. */
     private static final Set<String> REASONS = Set.of("stalled_because", "error");
@@ -103,10 +105,13 @@ final class JobRow {
         values.put("ended_at", ending.at());
         values.put("published", ending.published());
         values.put("not_published_because", ending.unpublishedBecause().orElse(null));
+        values.put(
+                "stopped_early", ending.version().filter(Version::stoppedEarly).isPresent());
+        values.put("restored_from", job.restoredFrom().orElse(null));
         ending.error().ifPresent(error -> values.put("error", error));
         values.put("progress", state.equals("finished") ? 1.0 : row.progress(ending.at()));
         values.put(
-                "samples_per_second", row.iterations() * job.terms().batchSize() * 1e3 / row.millisUntil(ending.at()));
+                "samples_per_second", job.iterations() * job.terms().batchSize() * 1e3 / row.millisUntil(ending.at()));
         return row.toList();
     }
 

@@ -247,7 +247,7 @@ public final class ModelTables implements TableProvider {
                             version.job() == Version.NO_JOB ? null : version.job(),
                             version.heldOutLoss().map(Float::doubleValue).orElse(null),
                             version.trend().map(HoldoutTrend::bestVersion).orElse(null),
-                            version.trend().filter(HoldoutTrend::stopped).isPresent(),
+                            version.stoppedEarly(),
                             version.smoothedLoss().orElse(null),
                             tags.on(version.number()),
                             version.endsJob(),
