@@ -100,7 +100,8 @@ final class TrinoConfig {
 
     private void planning(boolean computes) {
         set("node-scheduler.include-coordinator", computes);
-        set("query.max-hash-partition-count", 64);
+        // InternalSessions gives clients a lower limit.
+        set("query.max-hash-partition-count", 1000);
         set("query.max-writer-task-count", 1000);
         set("query.max-stage-count", 300);
         set("query.stage-count-warning-threshold", 300);

@@ -57,7 +57,7 @@ final class SourceDatabase implements SourceEngine {
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
 
-    /** A source that would fit in memory even if its rows were this wide is not worth planning twice. */
+    /** A source that would fit in memory even if its rows were this wide is small: it is not worth planning twice, or joining on hundreds of nodes. */
     private static final int WIDE_ROW_BYTES = 1000;
 
     private final Map<String, SourceScan> running = new ConcurrentHashMap<>();
@@ -134,13 +134,18 @@ final class SourceDatabase implements SourceEngine {
         }
     }
 
+    private boolean isLarge(FrozenQuery source) {
+        return (double) storedRows(source) * WIDE_ROW_BYTES > queries().heldBytesMax();
+    }
+
     private List<String> slices(FrozenQuery source) {
-        double heldBytesMax = queries().heldBytesMax();
-        if ((double) storedRows(source) * WIDE_ROW_BYTES <= heldBytesMax) {
+        if (!isLarge(source)) {
             return List.of(source.query().sql());
         }
-        var slicer =
-                new SourceSlicer(source.query().sql(), sql -> queries().estimate(statement(source, sql)), heldBytesMax);
+        var slicer = new SourceSlicer(
+                source.query().sql(),
+                sql -> queries().estimate(statement(source, sql)),
+                queries().heldBytesMax());
         List<String> slices = translated(slicer::queries);
         if (slices.size() > 1) {
             LOG.info("Reading a source in %d slices, so that its joins fit in memory", slices.size());
@@ -180,7 +185,11 @@ final class SourceDatabase implements SourceEngine {
     }
 
     private Map<String, Long> counts(FrozenQuery source, String sql) {
-        return translated(() -> queries().rows(statement(source, sql))).stream()
+        Map<String, String> properties = new HashMap<>(PROPERTIES);
+        if (!isLarge(source)) {
+            properties.put(InternalQuery.JOINING_NODES, String.valueOf(InternalQuery.JOINING_NODES_USUAL));
+        }
+        return translated(() -> queries().rows(statement(source, sql).with(properties))).stream()
                 .collect(Collectors.toMap(row -> (String) row.get(0), row -> (Long) row.get(1), Long::sum));
     }
 

@@ -26,6 +26,12 @@ public record InternalQuery(
     /** The session property under which a query gives the same rows every time, or is refused. */
     public static final String REPEATABLE = "repeatable_results";
 
+    /** The session property that limits how many nodes share a join or an aggregation. Without it, the system's own queries may use all. */
+    public static final String JOINING_NODES = "max_hash_partition_count";
+
+    /** An exchange between more nodes than this repays its cost only on very large tables. */
+    public static final int JOINING_NODES_USUAL = 64;
+
     public InternalQuery {
         properties = Map.copyOf(properties);
     }

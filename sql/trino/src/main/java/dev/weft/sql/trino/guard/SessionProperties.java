@@ -34,8 +34,13 @@ public final class SessionProperties {
             "query_max_memory_per_node");
 
     /** These are whole numbers, from 1 up to the given one. */
-    private static final Map<String, Integer> BOUNDED =
-            Map.of("task_concurrency", 16, "max_hash_partition_count", 64, "max_recursion_depth", 32);
+    private static final Map<String, Integer> BOUNDED = Map.of(
+            "task_concurrency",
+            16,
+            InternalQuery.JOINING_NODES,
+            InternalQuery.JOINING_NODES_USUAL,
+            "max_recursion_depth",
+            32);
 
     private static final PrivateField<Map<String, PropertyMetadata<?>>> PROPERTIES =
             PrivateField.of(SessionPropertyManager.class, "systemSessionProperties");

@@ -127,9 +127,9 @@ public final class GatewayQueries implements InternalQueries {
                 .filter(Member::takesWork)
                 .mapToLong(Member::memoryBytes)
                 .summaryStatistics();
-        long nodes = Math.min(
-                memory.getCount(), trino.getInstance(QueryManagerConfig.class).getMaxHashPartitionCount());
-        return nodes == 0 ? Double.POSITIVE_INFINITY : nodes * memory.getMin() * HELD_SHARE_OF_MEMORY;
+        return memory.getCount() == 0
+                ? Double.POSITIVE_INFINITY
+                : memory.getCount() * memory.getMin() * HELD_SHARE_OF_MEMORY;
     }
 
     /** Parses a query, and works on it in a session and a transaction of its own. */

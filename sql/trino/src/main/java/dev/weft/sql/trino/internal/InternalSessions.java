@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.internal;
 
 import com.google.inject.Inject;
+import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.QueryOrigin;
@@ -11,7 +12,7 @@ import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
 
-/** Marks an internal query as such, and gives it the start time that it asked for. */
+/** Marks an internal query as such, and gives it the start time that it asked for. Keeps a client's joins to the usual number of nodes. */
 public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes, Admission admission)
         implements SessionSupplier {
     @Inject
@@ -23,6 +24,15 @@ public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes,
         return scopes.internalQuery(context.getTraceToken(), session.getUser())
                 .map(query ->
                         QueryOrigin.ofSystem(session).setStart(query.start()).build())
-                .orElseGet(() -> QueryOrigin.ofClient(session, admission.isWithinShare(id)));
+                .orElseGet(() -> QueryOrigin.ofClient(onUsualNodes(session), admission.isWithinShare(id)));
+    }
+
+    private static Session onUsualNodes(Session session) {
+        return session.getSystemProperties().containsKey(InternalQuery.JOINING_NODES)
+                ? session
+                : Session.builder(session)
+                        .setSystemProperty(
+                                InternalQuery.JOINING_NODES, String.valueOf(InternalQuery.JOINING_NODES_USUAL))
+                        .build();
     }
 }
