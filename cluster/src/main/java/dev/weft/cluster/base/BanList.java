@@ -13,7 +13,8 @@ import java.util.function.Predicate;
  */
 public final class BanList<K> {
     private final long firstMillis;
-    private final int doublingsMax;
+    private final int factor;
+    private final int increasesMax;
     private final long forgivenAfterMillis;
     private final Map<K, Ban> bans = new LinkedHashMap<>();
 
@@ -21,18 +22,19 @@ public final class BanList<K> {
 
     /** Makes a list in which every ban has the same length. */
     public BanList(Duration length) {
-        this(length, 0, Duration.ZERO);
+        this(length, 1, 0, Duration.ZERO);
     }
 
     /**
-     * Makes a list in which each ban of a key is twice as long as its last, so that a lasting fault costs a shrinking
+     * Makes a list in which each ban of a key is longer than its last by a factor, so that a lasting fault costs a shrinking
      * share of the time.
      *
      * @param forgivenAfter how long after the end of a ban the next one counts as a first one again
      */
-    public BanList(Duration first, int doublingsMax, Duration forgivenAfter) {
+    public BanList(Duration first, int factor, int increasesMax, Duration forgivenAfter) {
         this.firstMillis = first.toMillis();
-        this.doublingsMax = doublingsMax;
+        this.factor = factor;
+        this.increasesMax = increasesMax;
         this.forgivenAfterMillis = forgivenAfter.toMillis();
     }
 
@@ -40,7 +42,11 @@ public final class BanList<K> {
     public synchronized int ban(K key, long now) {
         bans.values().removeIf(ban -> now - ban.until() > forgivenAfterMillis);
         int earlier = bans.containsKey(key) ? bans.get(key).strikes() : 0;
-        bans.put(key, new Ban(earlier + 1, now + (firstMillis << Math.min(earlier, doublingsMax))));
+        bans.put(
+                key,
+                new Ban(
+                        earlier + 1,
+                        now + firstMillis * Math.powExact((long) factor, Math.min(earlier, increasesMax))));
         return earlier + 1;
     }
 

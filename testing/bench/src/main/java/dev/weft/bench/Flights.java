@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import dev.weft.bench.SinglePeer.Code;
 import dev.weft.bench.SinglePeer.Columns;
+import dev.weft.bench.results.ResultFile;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.nio.file.Path;

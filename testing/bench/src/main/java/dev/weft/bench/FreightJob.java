@@ -9,6 +9,7 @@ import static dev.weft.bench.workload.Freight.TRAINED;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.bench.SinglePeer.Code;
 import dev.weft.bench.SinglePeer.Columns;
+import dev.weft.bench.results.ResultFile;
 import dev.weft.bench.workload.Freight;
 import dev.weft.cluster.base.Json;
 import dev.weft.harness.LocalCluster;

@@ -3,6 +3,7 @@ package dev.weft.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.bench.SinglePeer.Code;
 import dev.weft.bench.SinglePeer.Columns;
+import dev.weft.bench.results.ResultFile;
 import dev.weft.cluster.base.Json;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;

@@ -1,5 +1,6 @@
 package dev.weft.bench;
 
+import dev.weft.bench.results.ResultFile;
 import dev.weft.bench.workload.Workload;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;

@@ -2,10 +2,10 @@ package dev.weft.bench.analysts;
 
 import static dev.weft.bench.analysts.Report.print;
 
-import dev.weft.bench.ResultFile;
 import dev.weft.bench.analysts.Outcome.Advice;
 import dev.weft.bench.analysts.Outcome.Verdict;
 import dev.weft.bench.analysts.Question.Kind;
+import dev.weft.bench.results.ResultFile;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.net.URI;

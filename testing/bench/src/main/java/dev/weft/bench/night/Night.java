@@ -1,7 +1,7 @@
 package dev.weft.bench.night;
 
-import dev.weft.bench.ResultFile;
 import dev.weft.bench.analysts.SteadyLoad;
+import dev.weft.bench.results.ResultFile;
 import dev.weft.bench.workload.Freight;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;

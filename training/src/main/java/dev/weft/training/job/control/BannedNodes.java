@@ -16,7 +16,7 @@ final class BannedNodes {
      * The bans, which are forgiven in time. Otherwise a switch that fails now and then would, by the end of a night,
      * bar all its nodes for twenty minutes.
      */
-    private final BanList<String> bans = new BanList<>(Duration.ofSeconds(20), 6, Duration.ofMinutes(30));
+    private final BanList<String> bans = new BanList<>(Duration.ofSeconds(20), 2, 6, Duration.ofMinutes(30));
 
     /** For each node that has only one strike against it, the process that earned it. */
     private final Map<String, String> firstOffenders = new HashMap<>();

@@ -1,10 +1,10 @@
 package dev.weft.training.job.layout;
 
+import dev.weft.cluster.base.BanList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Limits the attempts that a job spends on laggards. A node may be fast when it is measured alone and slow at work, say
@@ -15,12 +15,9 @@ final class EvictionBudget {
     private static final int PER_HOUR_MAX = 5;
 
     private static final long HOUR = 3_600_000;
-    private static final long FIRST_WAIT = 30_000;
-
-    private record Wait(long length, long until) {}
 
     private final Deque<Long> recent = new ArrayDeque<>();
-    private final Map<String, Wait> waits = new HashMap<>();
+    private final BanList<String> evicted = new BanList<>(Duration.ofSeconds(30), 4, 10, Duration.ofDays(365));
 
     /** Records an eviction. It returns false, and records nothing, if there have been too many lately. */
     synchronized boolean record(Collection<String> nodes, long now) {
@@ -29,15 +26,12 @@ final class EvictionBudget {
             return false;
         }
         recent.add(now);
-        for (String node : nodes) {
-            long length = waits.containsKey(node) ? 4 * waits.get(node).length : FIRST_WAIT;
-            waits.put(node, new Wait(length, now + length));
-        }
+        nodes.forEach(node -> evicted.ban(node, now));
         return true;
     }
 
     /** Whether to think about the node again. That goes too for one that stayed, because the model needs its memory. */
     synchronized boolean isDue(String node, long now) {
-        return !waits.containsKey(node) || now >= waits.get(node).until;
+        return !evicted.isBanned(node, now);
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.training.job.layout;
 
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.training.job.protocol.JobCalls;
@@ -9,9 +10,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 
 /**
@@ -101,28 +99,21 @@ final class NodeSpeeds {
     }
 
     private Map<String, Double> measure(Predicate<String> wanted) {
-        Map<String, Double> measured = new ConcurrentHashMap<>();
-        try (ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Member member : cluster.membership().members()) {
-                if (wanted.test(member.id())
+        List<Member> nodes = cluster.membership().members().stream()
+                .filter(member -> wanted.test(member.id())
                         && member.takesWork()
-                        && cluster.membership().isAlive(member.id())) {
-                    calls.execute(() -> measure(member, measured));
-                }
-            }
-        }
-        return measured;
+                        && cluster.membership().isAlive(member.id()))
+                .toList();
+        return Maps.filterValues(
+                FanOut.ask(nodes, Member::id, this::measure, Thread::startVirtualThread), flops -> flops > 0);
     }
 
-    private void measure(Member member, Map<String, Double> measured) {
+    private double measure(Member member) {
         try {
-            double flops = cluster.rpc().call(member, JobCalls.MEASURE, null, TIMEOUT);
-            if (flops > 0) {
-                measured.put(member.id(), flops);
-            }
+            return cluster.rpc().call(member, JobCalls.MEASURE, null, TIMEOUT);
         } catch (RpcException _) {
             // Most nodes answer in a fifth of the time allowed.
-            measured.put(member.id(), FLOPS_OF_THE_SILENT);
+            return FLOPS_OF_THE_SILENT;
         }
     }
 }

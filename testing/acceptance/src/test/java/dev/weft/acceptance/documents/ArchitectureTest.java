@@ -1,4 +1,4 @@
-package dev.weft.server;
+package dev.weft.acceptance.documents;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -7,26 +7,44 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.weft.harness.Distribution;
+import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The shape of the code, as ARCHITECTURE.md describes it. */
+/** The shape of the code, as ARCHITECTURE.md describes it. It reads the built jars, since no class path has every module. */
 final class ArchitectureTest {
-    private static final JavaClasses WEFT = new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("dev.weft");
+    private static final JavaClasses WEFT = new ClassFileImporter().importJars(ownJars());
+    private static final DescribedPredicate<JavaClass> TEST_TOOLS =
+            resideInAnyPackage("dev.weft.bench..", "dev.weft.faults..", "dev.weft.harness..");
+
+    /** Trino's SPI, parser, Parquet library and driver, which it makes for others to use. */
+    private static final DescribedPredicate<JavaClass> PUBLISHED = resideInAnyPackage(
+            "io.trino.spi..",
+            "io.trino.parquet..",
+            "io.trino.memory.context..",
+            "io.trino.jdbc..",
+            "io.trino.sql.parser..",
+            "io.trino.sql.tree..",
+            "io.trino.grammar..");
 
     @ParameterizedTest(name = "{0} may use: {1}")
     @CsvSource({
@@ -41,6 +59,7 @@ final class ArchitectureTest {
         "sql.tables, cluster store training sql.spi",
         "sql.models, tensor language planner cluster executor store training sql.spi sql.tables",
         "sql.io,     tensor cluster store training sql.spi sql.tables",
+        "sql.lake,   cluster sql.spi sql.tables sql.io",
         "sql.trino,  language cluster store training sql.spi sql.tables",
     })
     void modulesDependOnlyDownwards(String module, String below) {
@@ -91,32 +110,37 @@ final class ArchitectureTest {
     }
 
     @Test
-    void noTwoClassesHaveOneName() {
+    void noTwoClassesOfTheProductHaveOneName() {
         assertThat(WEFT.stream()
                         .filter(JavaClass::isTopLevelClass)
+                        .filter(not(TEST_TOOLS))
                         .map(JavaClass::getSimpleName)
                         .filter(name -> !name.equals("package-info")))
                 .doesNotHaveDuplicates();
     }
 
-    /**
-     * Trino's internals change with every release. Its SPI, parser, Parquet library and driver are for others to use.
-     */
+    /** The engine's internals change with every release of Trino. */
     @Test
-    void onlyOneModuleTouchesTrinosInternals() {
-        var published = resideInAnyPackage(
-                "io.trino.spi..",
-                "io.trino.parquet..",
-                "io.trino.memory.context..",
-                "io.trino.jdbc..",
-                "io.trino.sql.parser..",
-                "io.trino.sql.tree..",
-                "io.trino.grammar..");
+    void onlyOneModuleTouchesTheEnginesInternals() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("dev.weft.sql.trino..")
+                .resideOutsideOfPackages("dev.weft.sql.trino..", "dev.weft.sql.lake..", "io.trino..")
                 .should()
-                .dependOnClassesThat(resideInAPackage("io.trino..").and(not(published)))
+                .dependOnClassesThat(resideInAPackage("io.trino..").and(not(PUBLISHED)))
+                .check(WEFT);
+    }
+
+    /** This module cannot be a part of {@code sql/trino}, because its libraries must stay off a node's class path. */
+    @Test
+    void attachedCatalogsTouchOnlyTheirTwoConnectors() {
+        var connectors = resideInAnyPackage(
+                "io.trino.plugin.iceberg..", "io.trino.plugin.hive..", "io.trino.metastore..", "io.trino.filesystem..");
+        noClasses()
+                .that()
+                .resideInAPackage("dev.weft.sql.lake..")
+                .should()
+                .dependOnClassesThat(
+                        resideInAPackage("io.trino..").and(not(PUBLISHED)).and(not(connectors)))
                 .check(WEFT);
     }
 
@@ -137,5 +161,19 @@ final class ArchitectureTest {
                 .dependOnClassesThat()
                 .belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class)
                 .check(WEFT);
+    }
+
+    private static List<JarFile> ownJars() {
+        List<JarFile> jars = new ArrayList<>();
+        try (Stream<Path> files =
+                Files.walk(Distribution.launcher().resolveSibling("../lib").normalize())) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("weft-"))
+                    .toList()) {
+                jars.add(new JarFile(file.toFile()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return jars;
     }
 }

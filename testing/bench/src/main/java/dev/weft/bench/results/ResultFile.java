@@ -1,4 +1,4 @@
-package dev.weft.bench;
+package dev.weft.bench.results;
 
 import dev.weft.cluster.base.Json;
 import java.io.IOException;
