@@ -13,6 +13,9 @@ import java.util.function.LongFunction;
  * failure comes from the cluster, and the call may be repeated.
  */
 public interface Feeds {
+    /** @param scanCoreSeconds how long the source took to read, times the cores of the nodes that read it */
+    record Fitted(Encoding encoding, double scanCoreSeconds) {}
+
     /**
      * Fixes a query at a pinned snapshot and the present time, and refuses one that is not repeatable. It runs on a
      * gateway.
@@ -20,13 +23,17 @@ public interface Feeds {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
-    Encoding fit(FrozenQuery source, EncodingOptions options);
+    Fitted fit(FrozenQuery source, EncodingOptions options);
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec);
 
-    /** Predicts, without a scan, the input of runs that read so many examples. It runs on a gateway. */
-    LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores);
+    /**
+     * Predicts, without a scan, the input of runs that read so many examples. It runs on a gateway.
+     *
+     * @param scanCoreSeconds as it was when the encoding was {@linkplain #fit fitted}, or 0 if that is not known
+     */
+    LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores);
 
     /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
     Feed open(FeedSpec spec);

@@ -158,6 +158,7 @@ public final class TrainingService implements AutoCloseable {
             FrozenQuery source = feeds.freeze(model.definition().trainingSource(), pin.snapshot());
             return feeds.forecast(
                     new TrainingRecipe(0, model, source).feedSpec(store),
+                    model.inputs().scanCoreSeconds(),
                     machines.size(),
                     machines.stream().mapToInt(Machine::cores).sum());
         }

@@ -28,18 +28,26 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      *
      * @param skippedRows those left out for their NULL label
      * @param extra what the program reads beside its plain features
+     * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
      */
     public record Inputs(
-            FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows, ExtraInputs extra) {
+            FileRef encoding,
+            int featureWidth,
+            int labelWidth,
+            long rows,
+            long skippedRows,
+            ExtraInputs extra,
+            double scanCoreSeconds) {
         public Inputs {
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 
         public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE);
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0);
         }
 
-        public static Inputs write(Encoding encoding, ModelOptions options, Store store, Lease lease) {
+        public static Inputs write(
+                Encoding encoding, double scanCoreSeconds, ModelOptions options, Store store, Lease lease) {
             FileRef file = store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
             return new Inputs(
@@ -48,7 +56,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     encoding.labelWidth(),
                     encoding.rows(),
                     encoding.skippedRows(),
-                    InputGroups.of(encoding, options.inputs()));
+                    InputGroups.of(encoding, options.inputs()),
+                    scanCoreSeconds);
         }
     }
 

@@ -10,6 +10,7 @@ import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Formula;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
@@ -25,14 +26,18 @@ public final class Estimator {
     // These price work that is bound by memory, as the floating-point operations that a core could have done instead.
     private static final double FLOPS_PER_ELEMENT_PACKED = 110;
     private static final double FLOPS_PER_ELEMENT_TOUCHED = 35;
+    private static final double FLOPS_PER_FUNCTION = 25;
+    private static final double FLOPS_PER_HARD_FUNCTION = 80;
     private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
     private static final double FLOPS_PER_WEIGHT_STREAMED = 24;
     private static final double FLOPS_PER_SPARSE_ENTRY = 2_000;
     private static final double FLOPS_PER_SPARSE_TERM = 30;
     private static final double FLOPS_PER_TASK = 1e6;
-    private static final double FLOPS_PER_BRIEF_TASK = 1.6e5;
     private static final double FLOPS_PER_ROW_FETCHED = 15_000;
     private static final double BRIEF_FLOPS = 1.5e6;
+
+    /** Starting a brief operation is no vector arithmetic, and takes as long whatever the width of a processor's vectors. */
+    private static final double SECONDS_PER_BRIEF_TASK = 1e-6;
 
     /** What the tight code takes for an exponent, with its share of each row's header. */
     private static final double EXPONENT_BITS = 3;
@@ -182,7 +187,7 @@ public final class Estimator {
         int slices = task.sliceCount(layout);
         double flops = flops(task, slices);
         double starting = layout.nodeCount() == 1 && layout.thrift().window() == 0
-                ? Math.min(FLOPS_PER_TASK * slices, FLOPS_PER_BRIEF_TASK * slices + flops / 8)
+                ? Math.min(FLOPS_PER_TASK * slices, SECONDS_PER_BRIEF_TASK * machine.flops() * slices + flops / 8)
                 : FLOPS_PER_TASK * slices;
         return (flops + starting) / machine.flops();
     }
@@ -215,13 +220,34 @@ public final class Estimator {
             }
             case Work.Fetch fetch when fetch.sparse() -> FLOPS_PER_SPARSE_ENTRY * fetch.density() * written;
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
-            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
+            case Work.Compute(var apply) ->
+                Math.max(
+                        FLOPS_PER_ELEMENT_TOUCHED * (written + read(task)), flopsPerElement(apply.formula()) * written);
+            case Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
             case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
             case Work.RequestVectors _ -> 0;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
+        };
+    }
+
+    /** A long formula, such as an optimizer's, is bound by its own arithmetic and not by memory. */
+    private static double flopsPerElement(Formula formula) {
+        return switch (formula) {
+            case Formula.Unary(var function, var operand) ->
+                flopsPerElement(operand)
+                        + switch (function) {
+                            case SQRT, EXP, LN, SIGMOID, TANH, GELU, GELU_SLOPE -> FLOPS_PER_HARD_FUNCTION;
+                            default -> FLOPS_PER_FUNCTION;
+                        };
+            case Formula.Binary(var function, var left, var right) ->
+                flopsPerElement(left)
+                        + flopsPerElement(right)
+                        + (function == Formula.BinaryFunction.DIVIDE ? FLOPS_PER_HARD_FUNCTION : FLOPS_PER_FUNCTION);
+            case Formula.Random _ -> FLOPS_PER_HARD_FUNCTION;
+            default -> 0;
         };
     }
 

@@ -159,8 +159,8 @@ public record Explanation(
         figures.put("max_node_bytes", estimate.maxMemoryBytes());
         figures.put("max_node_network_bytes", mostMoved());
         figures.put("mean_node_network_bytes", 2 * estimate.networkBytes() / layout.nodeCount());
-        figures.put("seconds_per_iteration", estimate.seconds());
-        figures.put("samples_per_second", workload.batchRows() / estimate.seconds());
+        figures.put("seconds_per_iteration", expectedSeconds());
+        figures.put("samples_per_second", workload.batchRows() / expectedSeconds());
         figures.put("share_of_peak", shareOfPeak());
         return figures;
     }
@@ -235,14 +235,25 @@ public record Explanation(
         line(
                 text,
                 "Expected: %s an iteration, %,.0f samples a second, %.0f%% of the cluster's peak",
-                time(estimate.seconds()),
-                workload.batchRows() / estimate.seconds(),
+                time(expectedSeconds()),
+                workload.batchRows() / expectedSeconds(),
                 100 * shareOfPeak());
         return text.toString();
     }
 
+    /**
+     * What an iteration should really take. The plan's price, which only has to rank layouts, is that of nodes that never vary in speed.
+     * Real ones wait for whichever is slow just then, which makes an iteration 1.2 to 1.4 times as long. And beginning and reporting an
+     * iteration wakes several threads, one after another.
+     */
+    public double expectedSeconds() {
+        double waitingForOthers = plan.layout().nodeCount() > 1 ? 1.25 : 1;
+        double secondsOfWaking = 0.2e-3;
+        return waitingForOthers * plan.seconds() + secondsOfWaking;
+    }
+
     private double shareOfPeak() {
-        return workload.flops() / plan.seconds() / peakFlops;
+        return workload.flops() / expectedSeconds() / peakFlops;
     }
 
     private long mostMoved() {

@@ -74,18 +74,25 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public Encoding fit(FrozenQuery source, EncodingOptions options) {
+    public Fitted fit(FrozenQuery source, EncodingOptions options) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
             SourceProfile profile = SourceProfile.empty(roles);
+            long start = node.clock().nanos();
             try (ScanResult scanResult = ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles))) {
                 scanResult.forEachReport(SourceProfile.class, (_, part) -> profile.add(part));
             }
-            return new EncodingFitter(
+            double seconds = (node.clock().nanos() - start) / 1e9;
+            int cores = node.membership().alive().stream()
+                    .filter(Member::takesWork)
+                    .mapToInt(Member::cores)
+                    .sum();
+            Encoding encoding = new EncodingFitter(
                             profile,
                             options,
                             (column, limit) -> sourceEngine.commonValues(source, roles, column, limit))
                     .encoding(sourceEngine.storedRows(source));
+            return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
         });
     }
 
@@ -107,9 +114,9 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores) {
+    public LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores) {
         var limits = new SpoolLimits(spec.encoding(), sizes.guess(spec), nodes);
-        return new SamplingCosts(limits, sourceEngine.storedRows(spec.source()), cores)::forecast;
+        return new SamplingCosts(limits, sourceEngine.storedRows(spec.source()), scanCoreSeconds, cores)::forecast;
     }
 
     @Override

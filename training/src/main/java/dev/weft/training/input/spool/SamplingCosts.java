@@ -5,13 +5,17 @@ import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 
 /**
- * Predicts the scans of a run from the sizes of its source alone. The constants are nanoseconds of one core, fitted to the
- * benchmarks. They allow for joins and aggregates, but not for a query whose expressions are costly.
+ * Predicts the scans of a run from the sizes of its source. The constants are nanoseconds of one core, fitted to the benchmarks. Sizes
+ * cannot show what a query's joins and expressions cost, so a source that took longer when its model was created is expected to do so again.
  *
  * @param storedRows of all the tables that the source reads
+ * @param surveyCoreSeconds what the scan of {@code CREATE MODEL} took, or 0
  * @param cores of all the nodes that scan
  */
-record SamplingCosts(SpoolLimits limits, long storedRows, int cores) {
+record SamplingCosts(SpoolLimits limits, long storedRows, double surveyCoreSeconds, int cores) {
+    /** What a scan may take to compile its code on nodes that have just started, which says nothing of its source. */
+    static final double SECONDS_OF_A_COLD_START = 2;
+
     /** Planning the query, starting its tasks, and collecting and syncing what they have drawn. */
     private static final double SECONDS_PER_SCAN = 0.25;
 
@@ -62,19 +66,26 @@ record SamplingCosts(SpoolLimits limits, long storedRows, int cores) {
     }
 
     private double seconds(long drawn) {
+        double nanos = nanos(drawn);
+        double threads = Math.clamp(
+                (double) Math.max(limits.rows(), storedRows) * limits.recordBytes() / BYTES_PER_THREAD,
+                1,
+                Math.max(1, CORES_BUSY * cores));
+        // The survey read every value of every row, which is about as much work as drawing them all.
+        double growth = (double) limits.rows() / Math.max(1, limits.encoding().trainingRows());
+        double bySurvey = surveyCoreSeconds / cores * growth * nanos / nanos(limits.rows());
+        return SECONDS_PER_SCAN + Math.max(nanos / 1e9 / threads, bySurvey);
+    }
+
+    private double nanos(long drawn) {
         long rows = limits.rows();
         int columns = limits.encoding().columns().size();
         // A vector that is fetched by itself brings the dozens of rows around it, so only a small draw leaves much
         // unread.
         double vectorsRead = Math.min(rows, 40.0 * drawn);
-        double nanos = (double) rows * columns * NANOS_PER_VALUE_SCANNED
+        return (double) rows * columns * NANOS_PER_VALUE_SCANNED
                 + Math.max(0, storedRows - rows) * NANOS_PER_OTHER_STORED_ROW
                 + vectorsRead * limits.vectorBytes() * NANOS_PER_VECTOR_BYTE_SCANNED
                 + drawn * (columns * NANOS_PER_VALUE_SPOOLED + limits.recordBytes() * NANOS_PER_BYTE_SPOOLED);
-        double threads = Math.clamp(
-                (double) Math.max(rows, storedRows) * limits.recordBytes() / BYTES_PER_THREAD,
-                1,
-                Math.max(1, CORES_BUSY * cores));
-        return SECONDS_PER_SCAN + nanos / 1e9 / threads;
     }
 }

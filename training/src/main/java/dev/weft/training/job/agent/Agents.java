@@ -59,14 +59,14 @@ public final class Agents implements AutoCloseable {
         this.threads = threads;
         this.memoryBytes = memoryBytes;
         this.executor = executor;
-        this.coreSpeedProbe = new CoreSpeedProbe(byJob::isEmpty);
+        this.coreSpeedProbe = new CoreSpeedProbe(threads, byJob::isEmpty);
         cluster.rpc().handle(JobCalls.START, packed -> {
             AttemptAssignment assignment = packed.unpack();
             return start(assignment, assignment.model().program());
         });
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
-        cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops(threads));
+        cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops());
         cluster.rpc().handle(JobCalls.CLOSE, run -> {
             close(run);
             return null;

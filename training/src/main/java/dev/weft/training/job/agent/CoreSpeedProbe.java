@@ -6,12 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
- * Measures how fast a core of this node multiplies, whenever it is not training. Whatever else runs can only make a
- * reading lower, as the node's own start-up does, so the best of the last few counts.
+ * Measures how fast a core of this node multiplies while all of them do, whenever it is not training. Cores that share a physical one, or a
+ * budget of power, are much faster alone. Whatever else runs can only make a reading lower, as the node's own start-up does, so the best of the last few counts.
  */
 final class CoreSpeedProbe implements AutoCloseable {
     private static final int READINGS = 5;
@@ -19,10 +20,12 @@ final class CoreSpeedProbe implements AutoCloseable {
     private static final Duration FIRST_GAP = Duration.ofMillis(500);
     private static final Duration GAP_MAX = Duration.ofMinutes(1);
 
+    private final int threads;
     private final Thread thread;
     private volatile double flops;
 
-    CoreSpeedProbe(BooleanSupplier idle) {
+    CoreSpeedProbe(int threads, BooleanSupplier idle) {
+        this.threads = threads;
         thread = Thread.ofPlatform().daemon().name("core-speed-probe").start(() -> measure(idle));
     }
 
@@ -38,12 +41,13 @@ final class CoreSpeedProbe implements AutoCloseable {
      * Measures the speed with all cores busy, for long enough that the other nodes, which are asked at the same moment,
      * are busy too.
      */
-    double sustainedFlops(int threads) {
-        if (flops == 0) {
-            return 0;
-        }
+    double sustainedFlops() {
+        return flops == 0 ? 0 : meanOfAllCores(CoreSpeedProbe::sustain);
+    }
+
+    private double meanOfAllCores(Supplier<Double> reading) {
         List<CompletableFuture<Double>> cores = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        CoreSpeedProbe::sustain, Thread.ofPlatform().daemon().name("core-speed-probe")::start))
+                        reading, Thread.ofPlatform().daemon().name("core-speed-probe")::start))
                 .limit(threads)
                 .toList();
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
@@ -64,7 +68,7 @@ final class CoreSpeedProbe implements AutoCloseable {
         try {
             for (int count = 0; ; Thread.sleep(gap)) {
                 if (count == 0 || idle.getAsBoolean()) {
-                    readings[count++ % READINGS] = KernelCalibration.measureFlops();
+                    readings[count++ % READINGS] = meanOfAllCores(KernelCalibration::measureFlops);
                     flops = Arrays.stream(readings).max().orElseThrow();
                     gap = gap.multipliedBy(2).compareTo(GAP_MAX) < 0 ? gap.multipliedBy(2) : GAP_MAX;
                 }

@@ -142,6 +142,23 @@ final class ClusterFeedsTest {
     }
 
     @Test
+    void aSourceThatWasSlowToFitIsExpectedToBeSlowToSample() {
+        start(100_000, row -> row);
+        assertThat(secondsOfAFullScan(0, 8)).isLessThan(1);
+        assertThat(secondsOfAFullScan(800, 8)).isBetween(100.0, 101.0);
+        assertThat(secondsOfAFullScan(800, 16)).isBetween(50.0, 51.0);
+        table.storedRows = 300_000;
+        assertThat(secondsOfAFullScan(800, 8)).isBetween(300.0, 301.0);
+    }
+
+    private double secondsOfAFullScan(double fittingCoreSeconds, int cores) {
+        return feeds.getFirst()
+                .forecast(spec, fittingCoreSeconds, 2, cores)
+                .apply(LARGE)
+                .firstSeconds();
+    }
+
+    @Test
     void aTinySourceFillsEveryBatchFromOneScan() {
         start(7, row -> row);
         int[] values = read(1, 7, 1);
@@ -199,7 +216,7 @@ final class ClusterFeedsTest {
                 InputOptions.NONE,
                 false,
                 Optional.empty());
-        spec = new FeedSpec(source, feeds.getFirst().fit(source, options), 7, BATCH);
+        spec = new FeedSpec(source, feeds.getFirst().fit(source, options).encoding(), 7, BATCH);
         table.scans = 0;
     }
 

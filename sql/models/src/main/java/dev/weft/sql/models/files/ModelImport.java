@@ -65,7 +65,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
      */
     private Model withEncoding(Model model, Encoding theirs, Lease lease) {
         Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
-        Model.Inputs inputs = Model.Inputs.write(encoding, model.options(), store, lease);
+        Model.Inputs inputs =
+                Model.Inputs.write(encoding, model.inputs().scanCoreSeconds(), model.options(), store, lease);
         return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
     }
 

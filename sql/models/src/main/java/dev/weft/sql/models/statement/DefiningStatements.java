@@ -101,15 +101,15 @@ final class DefiningStatements {
         if (!isWanted(create.model(), create.ifExists(), before)) {
             return List.of();
         }
-        Encoding encoding = feeds.fit(
-                        freeze(definition, before, create.query()),
-                        definition.options().encoding())
-                .holdingOut(definition.options().holdout());
+        Feeds.Fitted fitted = feeds.fit(
+                freeze(definition, before, create.query()), definition.options().encoding());
+        Encoding encoding = fitted.encoding().holdingOut(definition.options().holdout());
         if (!create.options().containsKey("task")) {
             requireFewNumericClasses(encoding);
         }
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
-            Model.Inputs inputs = Model.Inputs.write(encoding, definition.options(), store, open.lease());
+            Model.Inputs inputs =
+                    Model.Inputs.write(encoding, fitted.scanCoreSeconds(), definition.options(), store, open.lease());
             Model model = new Model(
                     create.model(),
                     UUID.randomUUID().toString(),

@@ -33,14 +33,14 @@ record RunForecast(
                 (double) plan.workload().stateBytes() / plan.plan().layout().nodesPerReplica() / STATE_BYTES_PER_SECOND;
         // The source is sampled while the job is planned and its state is loaded.
         double start = SECONDS_PER_JOB + Math.max(input.firstSeconds(), planningSeconds + state) + state;
-        return new RunForecast(iterations, batchSize, COMMITS * plan.plan().seconds(), input, start);
+        return new RunForecast(iterations, batchSize, COMMITS * plan.expectedSeconds(), input, start);
     }
 
     static RunForecast ofTime(
             Duration time, Explanation plan, double planningSeconds, LongFunction<SamplingForecast> sampling) {
         double seconds = time.toMillis() / 1e3;
         RunForecast atMost =
-                ofIterations((long) Math.ceil(seconds / plan.plan().seconds()), plan, planningSeconds, sampling);
+                ofIterations((long) Math.ceil(seconds / plan.expectedSeconds()), plan, planningSeconds, sampling);
         double training = seconds - atMost.startSeconds - atMost.sampling.laterSeconds();
         return ofIterations(Math.max(1, (long) (training / atMost.iterationSeconds)), plan, planningSeconds, sampling);
     }

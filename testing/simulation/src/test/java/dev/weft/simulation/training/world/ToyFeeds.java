@@ -11,7 +11,6 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
-import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
@@ -65,7 +64,7 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public Encoding fit(FrozenQuery source, EncodingOptions options) {
+    public Fitted fit(FrozenQuery source, EncodingOptions options) {
         throw new UnsupportedOperationException();
     }
 
@@ -125,7 +124,7 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores) {
+    public LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores) {
         throw new UnsupportedOperationException("Nothing is explained in a simulation");
     }
 
