@@ -120,6 +120,9 @@ final class CacheBlocking {
                 for (; nonZeros.areFew() && col + NonZeroTerms.COLS <= last; col += NonZeroTerms.COLS) {
                     long next = panelAfter(k, col + NonZeroTerms.COLS, first, last);
                     long c = out + (long) (col - first) * Float.BYTES;
+                    if (resume) {
+                        use(fetch(c, stride, height, NonZeroTerms.COLS * Float.BYTES));
+                    }
                     use(nonZeros.multiply(panelAt(k, col), next, rightEnd(), c, stride, resume, summation));
                 }
             }
@@ -207,7 +210,7 @@ final class CacheBlocking {
         for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
             long to = c + row * stride;
             if (resume && row % FETCH_ROWS == 0) {
-                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row), PANEL_ROW_BYTES);
             }
             long rows = a + (long) row * LEFT_ROW_BYTES;
             long from = resume ? to : ZEROS;
@@ -292,14 +295,15 @@ final class CacheBlocking {
         }
     }
 
-    private static int fetch(long from, long stride, int rows) {
+    /** Touches the cache lines of some sums in one burst, so that their misses overlap. */
+    private static int fetch(long from, long stride, int rows, int rowBytes) {
         int seen = 0;
         for (int row = 0; row < rows; row++) {
             long start = (from + row * stride) & Raw.ADDRESS_MASK;
-            for (int at = 0; at < PANEL_ROW_BYTES; at += LINE_BYTES) {
+            for (int at = 0; at < rowBytes; at += LINE_BYTES) {
                 seen ^= Raw.ALL.get(Raw.INT, start + at);
             }
-            seen ^= Raw.ALL.get(Raw.INT, start + PANEL_ROW_BYTES - Float.BYTES);
+            seen ^= Raw.ALL.get(Raw.INT, start + rowBytes - Float.BYTES);
         }
         return seen;
     }
