@@ -24,6 +24,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | Speed and memory | |
 |---|---|
 | [Matrix kernels](matrix-kernels.md) | Products in Java that match native BLAS, and the JIT's traps |
+| [Leaving out zeros](skipping-zeros.md) | A kernel for what ReLU leaves, which gives the same bits |
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |

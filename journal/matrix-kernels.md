@@ -60,7 +60,7 @@ measured that way would double our share.
 - **Transposing** by interleaving through L1 replaced a scalar loop: 1.3 to 0.5 ns on the Xeon, and 2.6 to 0.26 on the EPYC.
   From cold memory it costs 1.2 to 1.4 ns on the Xeon, against 0.8 for a plain copy. Touching the source first, in wider
   bands, gave 1.0 to 1.2: too little to keep.
-- **Not tried:** skipping ReLU's zeros, for which our benchmark gives no credit; any ARM machine.
+- **Not tried:** any ARM machine. Skipping ReLU's zeros [came later](skipping-zeros.md).
 
 ## The second pass
 
