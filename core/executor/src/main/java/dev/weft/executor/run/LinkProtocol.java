@@ -18,7 +18,9 @@ import java.util.zip.CRC32C;
  * that it has yet to reach, and the encoded block. A header of length 0 only says that the sender is alive.
  */
 final class LinkProtocol {
-    private static final int VERSION = 2;
+    /** Both ends derive the messages from the layout, so this also changes when the planner cuts or numbers them differently. */
+    private static final int VERSION = 3;
+
     private static final int RUN_ID_BYTES_MAX = 256;
     private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
     private static final int MESSAGE_BYTES_MAX = 1 << 30;

@@ -14,7 +14,7 @@ import java.util.List;
  * @param block the number of rows or columns that the borders of tiles are multiples of
  * @param microBatch how many rows of the batch travel through the pipeline together
  * @param groupRowsMax about how many rows a gradient takes at once; each time it reads and writes a whole tile, so more is cheaper
- * @param pieceWidth the most columns of a result that one task computes and one message carries
+ * @param pieceWidth the most columns of a result that one task computes, and that one message carries along a chain
  * @param slack the program's {@linkplain ArithmeticProfile#slack slack}, which is how many more iterations are under way than usual
  */
 public record Layout(

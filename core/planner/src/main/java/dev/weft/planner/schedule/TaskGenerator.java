@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Turns a placed frame into tasks: the boxes' arithmetic in short pieces, and the transfers between them. */
@@ -124,10 +125,14 @@ final class TaskGenerator {
                 .sorted(Comparator.comparingInt(box -> box.inner().from()))
                 .toList();
         int end = chained.stream().mapToInt(box -> box.inner().to()).max().orElse(0);
+        Map<Integer, List<WorkBox>> boxesByStart = chained.stream()
+                .collect(Collectors.groupingBy(box -> box.inner().from()));
         Map<Integer, List<Link>> linksByEnd = new HashMap<>();
         for (WorkBox box : chained) {
             Cancellation.pass();
-            Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces(id, box));
+            List<Rect> pieces =
+                    pieces(id, box, boxesByStart.getOrDefault(box.inner().to(), List.of()));
+            Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces);
             linksByEnd.getOrDefault(box.inner().from(), List.of()).forEach(before -> passOn(id, before, link));
             linksByEnd.computeIfAbsent(box.inner().to(), _ -> new ArrayList<>()).add(link);
             if (tasks.wants(box.node())) {
@@ -159,8 +164,10 @@ final class TaskGenerator {
     /**
      * Cuts a box into short pieces. They let the next node of a chain start early, and keep urgent tasks from waiting
      * behind long ones.
+     *
+     * @param next the boxes that continue the operator's sums from where this one leaves them
      */
-    private List<Rect> pieces(int id, WorkBox box) {
+    private List<Rect> pieces(int id, WorkBox box, List<WorkBox> next) {
         Rect result = box.result();
         List<Span> rows = List.of(result.rows());
         List<Span> cols = List.of(result.cols());
@@ -177,15 +184,12 @@ final class TaskGenerator {
                         result.rows(),
                         Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
-            case Operator.Product product -> {
-                cols = Rects.pieces(
-                        result.cols(),
-                        product.shape().batched()
-                                ? layout.pieceWidth()
-                                : Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX));
+            case Operator.Product product when product.shape().batched() -> cols = piecesOfOneMessage(result, next);
+            case Operator.Product _ -> {
+                cols = Rects.pieces(result.cols(), Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX));
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
                 int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
-                rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), height);
+                rows = Rects.pieces(result.rows(), height);
             }
         }
         List<Rect> pieces = new ArrayList<>();
@@ -195,6 +199,20 @@ final class TaskGenerator {
                 pieces.add(new Rect(row, col));
             }
         }
+        return pieces;
+    }
+
+    /** Cuts a result's columns so that each piece goes whole to one of the next boxes. */
+    private List<Span> piecesOfOneMessage(Rect result, List<WorkBox> next) {
+        List<Tile> takers = new ArrayList<>();
+        for (WorkBox box : next) {
+            if (box.result().overlaps(result)) {
+                takers.add(new Tile(box.result(), box.node()));
+            }
+        }
+        List<Span> pieces = new ArrayList<>();
+        Rects.cut(result.cols(), takers, Rect::cols)
+                .forEach(cols -> pieces.addAll(Rects.pieces(cols, layout.pieceWidth())));
         return pieces;
     }
 

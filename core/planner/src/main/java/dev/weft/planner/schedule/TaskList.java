@@ -30,6 +30,9 @@ final class TaskList {
     /** The most elements in a message that is not cut by micro-batch. */
     private static final int MESSAGE_ELEMENTS_MAX = 1 << 20;
 
+    /** The most columns in a message that carries a finished part of a micro-batch. */
+    private static final int DELIVERY_WIDTH_MAX = 4096;
+
     private record Packing(int node, int value, Rect rect, Work.Pack pack, Granularity granularity) {
         @Override
         public boolean equals(Object other) {
@@ -108,13 +111,22 @@ final class TaskList {
         return packed.view();
     }
 
-    /** Brings the finished pieces of a box to all other nodes that need a part of them. */
+    /**
+     * Brings the finished pieces of a box to all other nodes that need a part of them. The pieces of a micro-batch travel together, since a
+     * product cannot begin before it has the last of them, and each message has a price.
+     */
     void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, ValueProperties.Form form) {
         List<Tile> takersOfBox = takers(box.rect(), from, demands);
-        for (Rect piece : takersOfBox.isEmpty() ? List.<Rect>of() : pieces) {
+        if (takersOfBox.isEmpty()) {
+            return;
+        }
+        for (Rect piece : box.sliced() ? List.of(box.rect()) : pieces) {
             Cancellation.pass();
             List<Tile> takers = takers(piece, from, takersOfBox);
-            List<Span> colCuts = Rects.cut(piece.cols(), takers, Rect::cols);
+            List<Span> colCuts = new ArrayList<>();
+            for (Span cols : Rects.cut(piece.cols(), takers, Rect::cols)) {
+                colCuts.addAll(box.sliced() ? Rects.pieces(cols, DELIVERY_WIDTH_MAX) : List.of(cols));
+            }
             for (Span rows : Rects.cut(piece.rows(), takers, Rect::rows)) {
                 for (Span cols : colCuts) {
                     Rect cell = new Rect(rows, cols);

@@ -5,12 +5,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
- * How a message reaches all the nodes of its route: the first gets it, and hands it with half of the remaining route
- * to each of two others. The route is turned by one for each message, so that all nodes pass on equally many.
+ * How a message reaches all the nodes of its route. The first gets it, and sends a copy to each of the others if they are few. Otherwise
+ * it hands the message with half of the remaining route to each of two, so that no node needs many links. The route is turned by one for
+ * each message, so that all nodes pass on equally many.
  */
 public final class BroadcastTree {
+    /** More copies would save few further hops, and a node among 1,000 would hear from over 50 others. */
+    private static final int COPIES_MAX = 4;
+
     private BroadcastTree() {}
 
     public static List<Integer> turned(List<Integer> route, int turn) {
@@ -21,30 +26,32 @@ public final class BroadcastTree {
 
     /** The routes of the copies that a node sends, given the nodes that remain after itself. */
     public static List<List<Integer>> branches(List<Integer> remaining) {
-        if (remaining.size() < 2) {
-            return remaining.isEmpty() ? List.of() : List.of(remaining);
+        int count = branchCount(remaining.size());
+        List<List<Integer>> branches = new ArrayList<>(count);
+        for (int branch = 0; branch < count; branch++) {
+            branches.add(remaining.subList(
+                    Math.ceilDiv(branch * remaining.size(), count),
+                    Math.ceilDiv((branch + 1) * remaining.size(), count)));
         }
-        int half = Math.ceilDiv(remaining.size(), 2);
-        return List.of(remaining.subList(0, half), remaining.subList(half, remaining.size()));
+        return branches;
     }
 
     /** How far ahead in a route of this length, counting round, lie the nodes that a node may pass a message to. */
     public static Set<Integer> strides(int length) {
         Set<Integer> strides = new TreeSet<>();
-        if (length > 1) {
-            int half = Math.ceilDiv(length - 1, 2);
-            strides.add(1);
-            strides.addAll(strides(half));
-            if (length > 2) {
-                strides.add(1 + half);
-                strides.addAll(strides(length - 1 - half));
-            }
+        for (List<Integer> branch : branches(IntStream.range(1, length).boxed().toList())) {
+            strides.add(branch.getFirst());
+            strides.addAll(strides(branch.size()));
         }
         return strides;
     }
 
     /** The number of hops from the sender to the last node. */
     public static int depth(int length) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(length);
+        return length <= 1 ? length : 1 + depth(Math.ceilDiv(length - 1, branchCount(length - 1)));
+    }
+
+    private static int branchCount(int remaining) {
+        return remaining <= COPIES_MAX ? remaining : 2;
     }
 }
