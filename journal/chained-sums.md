@@ -16,7 +16,7 @@ over five machines has to add five partial results somehow.
 The first two make the cuts part of the model's definition. A dead node then needs a spare to take over exactly its
 tile, a slow node can only be replaced whole, and 25 machines under ten layers leave five idle. We did not build them:
 the freedom to cut anywhere looked worth more than their shorter path. That held on 25 and 100 machines, where the round
-trip hides behind the gradients. On 400 it does not, and the question is open again.
+trip hides behind the gradients. On 400 it does not, so mixed precision, which was free to choose, has [two chains that meet](round-trip.md).
 
 ## What the chain buys
 

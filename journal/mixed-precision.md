@@ -17,18 +17,14 @@ the planner could no longer move a border or replace a node.
 | Round where they are sent | Yes | 42% | Breaks the third promise |
 | Round after every 512th term | No | 42% | Cuts 512 apart are a sixth of a tile, too coarse to balance with |
 | **Round after every 128th term, with more bits for longer sums** | No | 45%, measured | Chosen |
-| Sum each segment from zero, and add the segments up along the chain | No | The same | Not built. A hop would not wait for a product, but a node would write and read about 40 partial results where it now has one |
-| Exact integer sums on a common scale, added in a tree | No | About the same | Not built. The scale of a row must be known before any node begins, which takes a further sum across the nodes in each layer, or a guess that can overflow |
-| Two chains that meet in the middle | No | The same | Not built. On paper it saves 29% of the round trip, which is 4% of an iteration at 400 nodes of one core, and 8% at four cores |
 
-The last three would shorten the round trip. At 100 machines that is only 0.1 to 0.6 s of 8, or 0.7 to 1.0 s of 12 on busy hosts, so we have not yet measured a cluster on which they
-would pay. They remain open for 400 nodes of four cores, where the simulator gives the round trip a quarter of an iteration.
+How the order of a sum can shorten the round trip is a [decision of its own](round-trip.md). It made a sum of more than 4,096 terms two chains, each rounded as is described here.
 
 The chosen rule has a property that we did not plan. **A cut may still fall anywhere.** The points of rounding count from the start of the
 whole sum, and the code on the wire is lossless and looks at the bits of each row. A cut between two points therefore sends full floats, and
 gives the same result. No part of the planner has to know about alignment to be right, and `ExecutorTest` cuts mixed programs at blocks of 4, 7 and 16.
 
-One rounding to bfloat16 has a relative error of 0.17%, and the errors of n roundings grow as the root of n/2. So a sum keeps 8 significant bits for up to
+One rounding to bfloat16 has a relative error of 0.17%, and the errors of n roundings grow as the root of n/2. So a chain keeps 8 significant bits for up to
 32 segments, 9 for up to 128 and 10 for up to 512, which holds its error under 0.7% at any width. Each further bit is a plane of its own on the wire.
 
 ## Where the kernel rounds

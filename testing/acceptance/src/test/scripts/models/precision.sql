@@ -3,12 +3,12 @@ CREATE TABLE waves AS SELECT i AS id, sin(i) AS x, cos(3 * i) AS y, sin(i) * cos
 > changed: 2000
 
 -- quiet
-CREATE MODEL exact WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 1') AS SELECT * FROM waves;
+CREATE MODEL exact WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 1') AS SELECT * FROM waves;
 -- quiet
-CREATE MODEL rounded WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 1', precision = 'mixed')
+CREATE MODEL rounded WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 1', precision = 'mixed')
 AS SELECT * FROM waves;
 -- quiet
-CREATE MODEL altered WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 3, layout = grid, block = 50')
+CREATE MODEL altered WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 3, layout = grid, block = 50')
 AS SELECT * FROM waves;
 -- quiet
 TRAIN MODEL altered TO VERSION 0;

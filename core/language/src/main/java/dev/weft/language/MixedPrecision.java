@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
  *       activations and the errors. All of its readers see the rounded value.
  *   <li>So is a wide one that passes products by, to be added to their result, and a wide one that has been gated. These are the stream of
  *       a residual network, and the errors that return to it.
- *   <li>A wide product that has a row for each example rounds its running sums after every 128th term.
+ *   <li>A wide product that has a row for each example rounds its running sums after every 128th term. If it has more than 4,096
+ *       terms it is two chains that meet in the middle, so that a micro-batch passes half as many nodes in turn. A product of the
+ *       batch itself stays one chain, since the batch may be sparse.
  * </ol>
  *
  * <p>The state, sums over the batch such as gradients, the batch itself and all scoring stay in float32.
@@ -29,6 +31,8 @@ final class MixedPrecision implements Program {
     private static final int ROUNDED_COLUMNS_MIN = 128;
     /** This many roundings to bfloat16 add up to an error of about 0.7%. Four times as many need one bit more for that. */
     private static final int BFLOAT16_SEGMENTS_MAX = 32;
+    /** A sum of no more terms seldom crosses more than two nodes, and a second chain would only cost it another pass. */
+    private static final int ONE_CHAIN_TERMS_MAX = 4096;
 
     private final Program exact;
     private final Map<Step, Step> steps = new IdentityHashMap<>();
@@ -66,7 +70,8 @@ final class MixedPrecision implements Program {
         List<Operator> operators = step.operators();
         BitSet narrowed = operandsOfProducts(operators);
         narrowed.or(skippingOrGated(operators));
-        narrowed.andNot(partsOfTheBatch(operators));
+        BitSet ofTheBatch = partsOfTheBatch(operators);
+        narrowed.andNot(ofTheBatch);
         step.state().values().forEach(narrowed::clear);
         List<Operator> rounded = new ArrayList<>();
         for (Operator operator : operators) {
@@ -82,7 +87,7 @@ final class MixedPrecision implements Program {
                         case Operator.Product product
                         when product.shape().batched() && product.shape().cols() >= ROUNDED_COLUMNS_MIN ->
                             withRoundedSums(
-                                    product, operators.get(product.left()).shape());
+                                    product, operators.get(product.left()).shape(), ofTheBatch.get(product.left()));
                         default -> operator;
                     });
         }
@@ -149,10 +154,15 @@ final class MixedPrecision implements Program {
         return parts;
     }
 
-    private static Operator withRoundedSums(Operator.Product product, Shape left) {
+    private static Operator withRoundedSums(Operator.Product product, Shape left, boolean ofTheBatch) {
         int terms = product.transposeLeft() ? left.rows() : left.cols();
+        int meeting = ofTheBatch || terms <= ONE_CHAIN_TERMS_MAX
+                ? Integer.MAX_VALUE
+                : Math.ceilDiv(terms, 2 * Summation.SEGMENT) * Summation.SEGMENT;
+        // Two chains together have the relative error of one of them.
+        int longestChain = Math.min(terms, meeting);
         int bits = Summation.BFLOAT16_BITS;
-        for (long segments = BFLOAT16_SEGMENTS_MAX; segments * Summation.SEGMENT < terms; segments *= 4) {
+        for (long segments = BFLOAT16_SEGMENTS_MAX; segments * Summation.SEGMENT < longestChain; segments *= 4) {
             bits++;
         }
         return new Operator.Product(
@@ -161,6 +171,6 @@ final class MixedPrecision implements Program {
                 product.transposeLeft(),
                 product.right(),
                 product.transposeRight(),
-                new Summation(bits));
+                new Summation(bits, meeting));
     }
 }

@@ -36,7 +36,7 @@ public sealed interface Operator {
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused
-     * multiply-adds over the whole inner index, ascending, from +0, and rounded on the way as its summation says.
+     * multiply-adds over the whole inner index, ascending, from +0, unless its summation rounds it on the way or parts it in two.
      */
     record Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight, Summation summation)
             implements Operator {

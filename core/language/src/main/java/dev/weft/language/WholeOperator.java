@@ -1,7 +1,10 @@
 package dev.weft.language;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
 import dev.weft.tensor.ShiftedColumns;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Products;
@@ -18,15 +21,7 @@ public interface WholeOperator {
     static WholeOperator of(Operator operator) {
         return switch (operator) {
             case Operator.Product product ->
-                (_, values, out) -> Products.multiply(
-                        values.apply(product.left()),
-                        product.transposeLeft(),
-                        values.apply(product.right()),
-                        product.transposeRight(),
-                        out,
-                        false,
-                        product.summation(),
-                        0);
+                (_, values, out) -> multiply(product, values.apply(product.left()), values.apply(product.right()), out);
             case Operator.Apply apply -> {
                 Elementwise kernel = Elementwise.compile(apply.formula());
                 yield (iteration, values, out) -> kernel.apply(
@@ -49,5 +44,30 @@ public interface WholeOperator {
             case Operator.Read _, Operator.Batch _, Operator.Lookup _ ->
                 throw new IllegalArgumentException(operator + " is read, not computed");
         };
+    }
+
+    private static void multiply(Operator.Product product, Matrix left, Matrix right, Matrix out) {
+        int terms = product.transposeLeft() ? left.rows() : left.cols();
+        int meeting = Math.min(terms, product.summation().meeting());
+        multiplyChain(product, left, right, Span.of(meeting), out);
+        if (meeting < terms) {
+            Matrix descending = Matrix.zeros(out.rows(), out.cols());
+            multiplyChain(product, left, right, new Span(meeting, terms), descending);
+            Elementwise.compile(Summation.MEET).apply(new Matrix[] {out, descending}, new double[0], out, 0, 0);
+        }
+    }
+
+    private static void multiplyChain(Operator.Product product, Matrix left, Matrix right, Span terms, Matrix out) {
+        Rect ofLeft = new Rect(Span.of(out.rows()), terms);
+        Rect ofRight = new Rect(terms, Span.of(out.cols()));
+        Products.multiply(
+                left.window(product.transposeLeft() ? ofLeft.transpose() : ofLeft),
+                product.transposeLeft(),
+                right.window(product.transposeRight() ? ofRight.transpose() : ofRight),
+                product.transposeRight(),
+                out,
+                false,
+                product.summation(),
+                terms.from());
     }
 }

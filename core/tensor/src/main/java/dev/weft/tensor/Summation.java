@@ -7,13 +7,22 @@ package dev.weft.tensor;
  * {@code bits} bits, with ties away from zero. One that rounds to zero becomes +0. Those points do not depend on where the index is cut between nodes, so a
  * cut anywhere gives the same bits. A cut at one of them has short numbers to send.
  *
+ * <p>A long sum may be two chains, which different nodes can work on at the same time. One ascends from the first term to the meeting
+ * point. The other descends to it from the last term, and is rounded whenever it passes one of the same points. Both begin at +0, and
+ * the result is their sum in float32.
+ *
  * @param bits of the significand, including its leading one: 8 is bfloat16, and 24 changes nothing
+ * @param meeting the first term that belongs to the descending chain, if the sum is that long
  */
-public record Summation(int bits) {
+public record Summation(int bits, int meeting) {
     public static final int FLOAT32_BITS = 24;
     public static final int BFLOAT16_BITS = 8;
     public static final int SEGMENT = 128;
     public static final Summation FLOAT32 = new Summation(FLOAT32_BITS);
+
+    /** Gives the result from the sums of the ascending and the descending chain. */
+    public static final Formula MEET =
+            new Formula.Binary(Formula.BinaryFunction.ADD, new Formula.Input(0), new Formula.Input(1));
 
     public Summation {
         if (bits < BFLOAT16_BITS || bits > FLOAT32_BITS) {
@@ -21,11 +30,30 @@ public record Summation(int bits) {
         }
     }
 
+    /** A sum that is one ascending chain. */
+    public Summation(int bits) {
+        this(bits, Integer.MAX_VALUE);
+    }
+
+    /** Whether some terms are taken from the last to the first. They must all belong to the same chain. */
+    public boolean descends(Span terms) {
+        if (terms.from() < meeting && meeting < terms.to()) {
+            throw new IllegalArgumentException(
+                    "the terms " + terms + " belong to two chains, which meet at " + meeting);
+        }
+        return terms.from() >= meeting;
+    }
+
+    /** Where some terms, in their chain's order, would have to begin in an ascending chain to be rounded at the right points. */
+    public int startInChain(Span terms) {
+        return descends(terms) ? Math.floorMod(-terms.to(), SEGMENT) : terms.from();
+    }
+
     public boolean rounds() {
         return bits < FLOAT32_BITS;
     }
 
-    /** The bits that a sum's significand can have after this many terms. */
+    /** The bits that a sum's significand can have when its chain has reached the border after this many terms. */
     public int bitsAfter(int terms) {
         return terms % SEGMENT == 0 ? bits : FLOAT32_BITS;
     }

@@ -58,10 +58,7 @@ final class ProductsTest {
             float sum = 0;
             for (int term = 0; term < k; term++) {
                 sum = Math.fma(a.get(row, term), b.get(term, col), sum);
-                if ((term + 1) % 128 == 0) {
-                    double unit = Math.scalb(1.0, Math.getExponent(sum) + 1 - bits);
-                    sum = (float) Math.copySign(Math.floor(Math.abs(sum) / unit + 0.5) * unit, sum);
-                }
+                sum = (term + 1) % 128 == 0 ? rounded(sum, bits) : sum;
             }
             return sum;
         });
@@ -154,6 +151,45 @@ final class ProductsTest {
                 left, rows, Products.skippingZeros(right), cols, c, terms.from() > 0, summation, terms.from());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,129,1,8", "7,256,3,8", "45,700,150,10", "13,1300,200,9"})
+    void aDescendingChainIsRoundedAtTheSamePointsWhereverItIsCut(int m, int k, int n, int bits) {
+        int meeting = 128;
+        Matrix a = Samples.normal(m, k, 1);
+        Matrix b = Samples.normal(k, n, 2);
+        Matrix expected = Samples.of(m, n, (row, col) -> {
+            float sum = 0;
+            for (int term = k - 1; term >= meeting; term--) {
+                sum = Math.fma(a.get(row, term), b.get(term, col), sum);
+                sum = term % 128 == 0 ? rounded(sum, bits) : sum;
+            }
+            return sum;
+        });
+
+        for (int step : new int[] {k, 3, 128, 383}) {
+            for (int variant = 0; variant < 4; variant++) {
+                boolean ta = (variant & 1) != 0;
+                boolean tb = (variant & 2) != 0;
+                Matrix c = Samples.rubbish(m, n);
+                for (int to = k; to > meeting; to -= step) {
+                    Span terms = new Span(Math.max(meeting, to - step), to);
+                    Matrix left = a.window(new Rect(Span.of(m), terms));
+                    Matrix right = b.window(new Rect(terms, Span.of(n)));
+                    Products.multiply(
+                            ta ? Samples.transpose(left) : left,
+                            ta,
+                            tb ? Samples.transpose(right) : right,
+                            tb,
+                            c,
+                            to < k,
+                            new Summation(bits, meeting),
+                            terms.from());
+                }
+                assertBits(c, expected::get);
+            }
+        }
+    }
+
     @Test
     void partsOfPackedOperandsGiveTheSameBits() {
         Matrix a = Samples.normal(45, 1300, 1);
@@ -196,6 +232,11 @@ final class ProductsTest {
                 .isInstanceOf(IndexOutOfBoundsException.class);
         assertThatThrownBy(() -> Products.multiply(Samples.normal(80, 8, 1), false, a, false, overlong, false))
                 .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    private static float rounded(float sum, int bits) {
+        double unit = Math.scalb(1.0, Math.getExponent(sum) + 1 - bits);
+        return (float) Math.copySign(Math.floor(Math.abs(sum) / unit + 0.5) * unit, sum);
     }
 
     private static float chain(Matrix a, int row, Matrix b, int col, float sum) {

@@ -98,6 +98,8 @@ final class WarmUpTest {
         for (boolean transpose : List.of(false, true)) {
             check("packing on the left" + shape, () -> Products.packLeft(x, transpose, buffer));
             check("packing on the right" + shape, () -> Products.packRight(x, transpose, buffer));
+            check("reversing on the left" + shape, () -> Products.packLeft(x, transpose, true, buffer));
+            check("reversing on the right" + shape, () -> Products.packRight(x, transpose, true, buffer));
         }
         Matrix out = Matrix.zeros(x.rows(), x.cols());
         Matrix bias = Samples.normal(1, x.cols(), 4);

@@ -212,8 +212,8 @@ final class ComputeThread {
         MemoryPool.Block block =
                 pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
         Packed packed = pack.left()
-                ? Products.packLeft(matrix, pack.transpose(), block.memory())
-                : Products.packRight(matrix, pack.transpose(), block.memory());
+                ? Products.packLeft(matrix, pack.transpose(), pack.reversed(), block.memory())
+                : Products.packRight(matrix, pack.transpose(), pack.reversed(), block.memory());
         frameExecution.setPacked(target, block, skipsZeros && !pack.left() ? Products.skippingZeros(packed) : packed);
     }
 

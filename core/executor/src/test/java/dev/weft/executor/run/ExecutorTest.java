@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunProfile;
 import dev.weft.language.ExtraInputs;
+import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -358,6 +359,23 @@ final class ExecutorTest {
         assertThat(new Rehearsal(mixed, 1).expected(0)).isNotEqualTo(new Rehearsal(exact, 1).expected(0));
         check(mixed, random);
         check(Precision.MIXED.applyTo(new RandomProgram(random).bind()), random);
+    }
+
+    /** The wide layer's sums are two chains, forward and back. The layouts cut them at the meeting point and anywhere else. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void chainsThatMeetOnAnyLayoutGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 2_750_159L);
+        List<Integer> hidden = List.of(pick(random, 128, 150), pick(random, 4097, 4352, 4500), pick(random, 128, 211));
+        Activation activation = pick(random, Activation.RELU, Activation.RELU, Activation.GELU);
+        var options = new Options(Task.CLASSIFICATION, hidden, activation, Optimizer.SGD, 0, 0, false);
+        Program program = Precision.MIXED.applyTo(bind(StandardNetwork.text(options), pick(random, 5, 70), 13, 10));
+
+        assertThat(program.step(1).operators())
+                .filteredOn(operator -> operator instanceof Operator.Product product
+                        && product.summation().meeting() < hidden.get(1))
+                .hasSize(2);
+        check(program, random);
     }
 
     @Test

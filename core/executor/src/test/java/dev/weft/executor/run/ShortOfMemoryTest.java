@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a run gives up for lack of memory, it has the bits that the reference interpreter gives. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -93,6 +95,14 @@ final class ShortOfMemoryTest {
     void soDoTheyForAProgramThatIsNoNetwork(int seed) throws IOException {
         Random random = new Random(seed * 15_485_863L);
         checkAnyThrift(new RandomProgram(random).bind(), random);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void soDoTheyForChainsThatMeet(int seed) throws IOException {
+        Random random = new Random(seed * 2_750_159L);
+        Program program = network(List.of(128, 4200, 130), Optimizer.SGD, 70);
+        checkAnyThrift(Precision.MIXED.applyTo(program), random);
     }
 
     private static void checkAnyThrift(Program program, Random random) throws IOException {

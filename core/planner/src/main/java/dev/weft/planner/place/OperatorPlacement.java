@@ -97,21 +97,33 @@ public final class OperatorPlacement {
         if (free[id]) {
             return groupTiles(id);
         }
-        return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id)));
+        return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id), meeting(id, boxes(id))));
     }
 
-    private static List<Tile> chainEnds(List<WorkBox> parts) {
+    /** The inner index at which an operator's ascending chains end. Any terms from there on belong to descending ones. */
+    public int meeting(int id, List<WorkBox> parts) {
         int end = 0;
         for (WorkBox box : parts) {
             end = Math.max(end, box.inner().to());
         }
+        return operators.get(id) instanceof Operator.Product product
+                ? Math.min(end, product.summation().meeting())
+                : end;
+    }
+
+    private static List<Tile> chainEnds(List<WorkBox> parts, int meeting) {
         List<Tile> ends = new ArrayList<>();
         for (WorkBox box : parts) {
-            if (box.inner().to() == end) {
+            if (reaches(box.inner(), meeting)) {
                 ends.add(new Tile(box.result(), box.node()));
             }
         }
         return List.copyOf(ends);
+    }
+
+    /** Whether some terms include the last one before a meeting point. */
+    private static boolean reaches(Span terms, int meeting) {
+        return terms.from() < meeting && meeting <= terms.to();
     }
 
     private void survey(int id) {
@@ -234,7 +246,7 @@ public final class OperatorPlacement {
      *
      * <p>A first layer of 20 x 1,000 reads the batch, which every node can fetch, so its result is the wide side. Its
      * columns go to the nodes that will finish the next layer's errors for them: those that have the matching rows of
-     * the next weight, in its last column of tiles.
+     * the next weight, in the column of tiles where those sums end.
      */
     private void placeLightWeight(int id, Operator.Product product) {
         Shape weight = shape(product.right());
@@ -267,11 +279,11 @@ public final class OperatorPlacement {
             if (operators.get(consumer) instanceof Operator.Product next && next.left() == value) {
                 List<Tile> downstream = groupTiles.get(tilingGroups.head(next.right()));
                 if (downstream != null && !next.transposeLeft() && !next.transposeRight()) {
+                    int meeting = meetingOfErrors(next);
                     adopt(
                             product.right(),
                             downstream.stream()
-                                    .filter(tile -> tile.rect().cols().to()
-                                            == next.shape().cols())
+                                    .filter(tile -> reaches(tile.rect().cols(), meeting))
                                     .map(tile -> new Tile(
                                             new Rect(
                                                     Span.of(weight.rows()),
@@ -287,6 +299,17 @@ public final class OperatorPlacement {
             }
             value = consumer;
         }
+    }
+
+    /** The column of a product's weight at which the sums of the errors end, on their way back. */
+    private int meetingOfErrors(Operator.Product forward) {
+        int meeting = forward.shape().cols();
+        for (int reader : consumers.get(forward.right())) {
+            if (operators.get(reader) instanceof Operator.Product backward && backward.transposeRight()) {
+                meeting = Math.min(meeting, backward.summation().meeting());
+            }
+        }
+        return meeting;
     }
 
     private List<WorkBox> reduceBoxes(int id, Operator.Reduce reduce) {

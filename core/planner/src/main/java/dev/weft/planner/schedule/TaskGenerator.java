@@ -18,16 +18,16 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Turns a placed frame into tasks: the boxes' arithmetic in short pieces, and the transfers between them. */
@@ -46,8 +46,12 @@ final class TaskGenerator {
     /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
     record Outlet(Work work, int operator, int iteration, List<Tile> tiles) {}
 
-    /** A box's result in the making: the operator's own value at the end of a chain, a scratch value before. */
-    private record Link(WorkBox box, int value, List<Rect> pieces) {}
+    /**
+     * A box's result in the making: the operator's own value at the end of an ascending chain, and a scratch value elsewhere.
+     *
+     * @param exit the inner index that the sums have reached when they leave the box
+     */
+    private record Link(WorkBox box, int value, List<Rect> pieces, int exit) {}
 
     private final Frame frame;
     private final List<Operator> operators;
@@ -121,32 +125,69 @@ final class TaskGenerator {
         if (!concerns(id)) {
             return;
         }
-        List<WorkBox> chained = boxes.get(id).stream()
-                .sorted(Comparator.comparingInt(box -> box.inner().from()))
-                .toList();
-        int end = chained.stream().mapToInt(box -> box.inner().to()).max().orElse(0);
-        Map<Integer, List<WorkBox>> boxesByStart = chained.stream()
-                .collect(Collectors.groupingBy(box -> box.inner().from()));
-        Map<Integer, List<Link>> linksByEnd = new HashMap<>();
-        for (WorkBox box : chained) {
-            Cancellation.pass();
-            List<Rect> pieces =
-                    pieces(id, box, boxesByStart.getOrDefault(box.inner().to(), List.of()));
-            Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces);
-            linksByEnd.getOrDefault(box.inner().from(), List.of()).forEach(before -> passOn(id, before, link));
-            linksByEnd.computeIfAbsent(box.inner().to(), _ -> new ArrayList<>()).add(link);
-            if (tasks.wants(box.node())) {
-                link.pieces().forEach(piece -> compute(id, new WorkBox(piece, box.inner(), box.node()), link.value()));
-            }
-        }
+        int meeting = placement.meeting(id, boxes.get(id));
+        List<Link> ends = lowerChains(id, meeting, false);
+        lowerChains(id, meeting, true).forEach(descending -> ends.forEach(end -> meet(id, descending, end)));
         if (!shape(id).batched()) {
             tasks.enter(taskPositions.after(id, frame.iterations().get(id)));
         }
         if (!placement.isFree(id)) {
-            for (Link link : linksByEnd.get(end)) {
+            for (Link link : ends) {
                 View view =
                         new View(link.value(), link.box().result(), shape(id).batched());
                 tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), properties.formOf(id));
+            }
+        }
+    }
+
+    /** Lowers an operator's chains on one side of the meeting point, and returns their last links. */
+    private List<Link> lowerChains(int id, int meeting, boolean descending) {
+        Span side = descending ? new Span(meeting, Integer.MAX_VALUE) : Span.of(meeting);
+        NavigableMap<Integer, List<WorkBox>> boxesByEntry = new TreeMap<>();
+        for (WorkBox box : boxes.get(id)) {
+            if (box.inner().overlaps(side)) {
+                Span terms = box.inner().intersect(side);
+                boxesByEntry
+                        .computeIfAbsent(descending ? terms.to() : terms.from(), _ -> new ArrayList<>())
+                        .add(new WorkBox(box.result(), terms, box.node()));
+            }
+        }
+        Map<Integer, List<Link>> linksByExit = new HashMap<>();
+        (descending ? boxesByEntry.descendingMap() : boxesByEntry).forEach((entry, entering) -> {
+            List<Link> before = linksByExit.getOrDefault(entry, List.of());
+            for (WorkBox box : entering) {
+                Cancellation.pass();
+                int exit = descending ? box.inner().from() : box.inner().to();
+                int value = exit == meeting && !descending ? values[id] : tasks.newValue();
+                Link link = new Link(box, value, pieces(id, box, boxesByEntry.getOrDefault(exit, List.of())), exit);
+                before.forEach(from -> passOn(id, from, link));
+                linksByExit.computeIfAbsent(exit, _ -> new ArrayList<>()).add(link);
+                for (Rect piece : tasks.wants(box.node()) ? link.pieces() : List.<Rect>of()) {
+                    compute(id, new WorkBox(piece, box.inner(), box.node()), value, !before.isEmpty());
+                }
+            }
+        });
+        return linksByExit.getOrDefault(meeting, List.of());
+    }
+
+    /** Adds the sums of a descending chain to those of an ascending one, as far as they are for the same elements. */
+    private void meet(int id, Link descending, Link end) {
+        Rect arriving = descending.box().result();
+        if (!arriving.overlaps(end.box().result())) {
+            return;
+        }
+        int node = end.box().node();
+        int value = descending.value();
+        if (descending.box().node() != node) {
+            value = tasks.newValue();
+            passOn(id, descending, new Link(end.box(), value, end.pieces(), end.exit()));
+        }
+        Work add = new Work.Compute(new Operator.Apply(shape(id), Summation.MEET, List.of(id, id), List.of()));
+        Granularity granularity = taskPositions.granularity(id);
+        for (Rect piece : end.pieces()) {
+            if (piece.overlaps(arriving)) {
+                View sums = new View(end.value(), piece.intersect(arriving), granularity != Granularity.ONCE);
+                tasks.add(add, node, granularity, List.of(sums, new View(value, sums.rect(), sums.sliced())), sums);
             }
         }
     }
@@ -222,7 +263,7 @@ final class TaskGenerator {
         }
         int sender = from.box().node();
         int bits = operators.get(id) instanceof Operator.Product product
-                ? product.summation().bitsAfter(from.box().inner().to())
+                ? product.summation().bitsAfter(from.exit())
                 : Summation.FLOAT32_BITS;
         Optional<Integer> gate = gateOf(id)
                 .filter(operator -> demands.covers(operator, from.box().result(), sender))
@@ -238,11 +279,10 @@ final class TaskGenerator {
         }
     }
 
-    private void compute(int id, WorkBox piece, int value) {
+    private void compute(int id, WorkBox piece, int value, boolean continues) {
         Operator operator = operators.get(id);
         Granularity granularity = taskPositions.granularity(id);
         int node = piece.node();
-        boolean continues = piece.inner().from() > 0;
         View write = new View(
                 value,
                 piece.result(),
@@ -271,11 +311,11 @@ final class TaskGenerator {
             case Operator.Product product
             when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
             case Operator.Product product -> {
-                reads.set(
-                        0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), granularity));
-                reads.set(
-                        1,
-                        tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), granularity));
+                boolean reversed = product.summation().descends(piece.inner());
+                var left = new Work.Pack(true, product.transposeLeft(), reversed);
+                var right = new Work.Pack(false, product.transposeRight(), reversed);
+                reads.set(0, tasks.packed(node, reads.get(0), left, granularity));
+                reads.set(1, tasks.packed(node, reads.get(1), right, granularity));
                 yield new Work.Multiply(piece.inner(), product.summation(), continues);
             }
         };

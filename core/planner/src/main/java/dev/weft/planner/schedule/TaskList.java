@@ -42,6 +42,7 @@ final class TaskList {
                     && rect.equals(that.rect)
                     && pack.left() == that.pack.left()
                     && pack.transpose() == that.pack.transpose()
+                    && pack.reversed() == that.pack.reversed()
                     && granularity == that.granularity;
         }
 

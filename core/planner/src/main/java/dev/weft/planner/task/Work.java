@@ -15,8 +15,12 @@ public sealed interface Work {
         return false;
     }
 
-    /** Reorders an operand for the product kernel. */
-    record Pack(boolean left, boolean transpose) implements Work {}
+    /**
+     * Reorders an operand for the product kernel.
+     *
+     * @param reversed whether its inner index is turned round, for a descending chain
+     */
+    record Pack(boolean left, boolean transpose, boolean reversed) implements Work {}
 
     /** @param terms the part of the inner index that it adds up */
     record Multiply(Span terms, Summation summation, boolean continues) implements Work {}

@@ -122,6 +122,10 @@ public final class KernelCalibration {
             Products.packLeft(halfZeros, false, buffer);
             Products.packLeft(wholeVectors, false, buffer);
         });
+        exercises.add(() -> {
+            Products.packLeft(halfZeros, false, true, buffer);
+            Products.packLeft(wholeVectors, false, true, buffer);
+        });
         exercises.add(() -> Products.packRight(x, false, buffer));
         exercises.add(() -> Products.packRight(x, true, buffer));
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));

@@ -8,6 +8,7 @@ import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.raw.Raw;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorShuffle;
 
 /**
  * The layouts of packed operands. Both cut the inner index into slabs of {@link #DEPTH}. In a left operand a slab holds
@@ -36,6 +37,8 @@ final class Packing {
      */
     static final float SMALLEST = 0x1p-50f;
 
+    private static final VectorShuffle<Float> BACKWARDS = VectorShuffle.fromOp(FLOATS, lane -> Raw.LANES - 1 - lane);
+
     private Packing() {}
 
     static long leftBytes(int rows, int inner) {
@@ -58,14 +61,22 @@ final class Packing {
         return rightBytes(k, cols) + (long) col * Math.min(DEPTH, inner - k) * Float.BYTES;
     }
 
-    static void left(long from, long stride, boolean transpose, int rows, int inner, long to) {
+    /** @param reversed whether the inner index is to run from its last value to its first */
+    static void left(long from, long stride, boolean transpose, boolean reversed, int rows, int inner, long to) {
         for (int k = 0; k < inner; k += DEPTH) {
             int depth = Math.min(DEPTH, inner - k);
             long slab = to + leftOffset(rows, k, 0);
+            long first = reversed ? inner - 1 - k : k;
             if (transpose) {
-                Transposes.copy(from + k * stride, stride, depth, rows, slab, LEFT_ROW_BYTES, SMALLEST);
+                long step = reversed ? -stride : stride;
+                Transposes.copy(from + first * stride, step, depth, rows, slab, LEFT_ROW_BYTES, SMALLEST);
+            } else if (reversed) {
+                for (long row = 0; row < rows; row++) {
+                    long end = from + row * stride + (first + 1) * Float.BYTES;
+                    copyBackwards(end, slab + row * LEFT_ROW_BYTES, (long) depth * Float.BYTES);
+                }
             } else {
-                copyFlushed(from + (long) k * Float.BYTES, stride, rows, depth, slab, LEFT_ROW_BYTES);
+                copyFlushed(from + first * Float.BYTES, stride, rows, depth, slab, LEFT_ROW_BYTES);
             }
             for (int row = rows; row < rows + SPARE_ROWS; row++) {
                 Raw.fillVectors(slab + (long) row * LEFT_ROW_BYTES, (long) depth * Float.BYTES, 0);
@@ -73,7 +84,8 @@ final class Packing {
         }
     }
 
-    static void right(long from, long stride, boolean transpose, int inner, int cols, long to) {
+    /** @param reversed as for {@link #left} */
+    static void right(long from, long stride, boolean transpose, boolean reversed, int inner, int cols, long to) {
         for (int k = 0; k < inner; k += DEPTH) {
             int depth = Math.min(DEPTH, inner - k);
             long slab = to + rightOffset(inner, cols, k, 0);
@@ -82,18 +94,23 @@ final class Packing {
                 Raw.fillVectors(slab + cols / PANEL * panelBytes, panelBytes, 0);
             }
             if (transpose) {
-                transposedPanels(from + (long) k * Float.BYTES, stride, depth, cols, slab);
+                long lowest = reversed ? inner - k - depth : k;
+                transposedPanels(from + lowest * Float.BYTES, stride, reversed, depth, cols, slab);
+            } else if (reversed) {
+                panels(from + (inner - 1 - k) * stride, -stride, depth, cols, slab);
             } else {
                 panels(from + k * stride, stride, depth, cols, slab);
             }
         }
     }
 
-    private static void transposedPanels(long from, long stride, int depth, int cols, long slab) {
+    private static void transposedPanels(long from, long stride, boolean reversed, int depth, int cols, long slab) {
+        long firstRow = reversed ? (depth - 1L) * PANEL_ROW_BYTES : 0;
+        long step = reversed ? -PANEL_ROW_BYTES : PANEL_ROW_BYTES;
         for (int col = 0; col < cols; col += PANEL) {
             long panel = slab + (long) col * depth * Float.BYTES;
             int width = Math.min(PANEL, cols - col);
-            Transposes.copy(from + col * stride, stride, width, depth, panel, PANEL_ROW_BYTES, SMALLEST);
+            Transposes.copy(from + col * stride, stride, width, depth, panel + firstRow, step, SMALLEST);
         }
     }
 
@@ -138,6 +155,19 @@ final class Packing {
         }
         for (; at < bytes; at += Float.BYTES) {
             float x = Raw.getFloat(from + at);
+            Raw.setFloat(to + at, Math.abs(x) < SMALLEST ? 0 : x);
+        }
+    }
+
+    /** Copies the values that lie before {@code end}, the last one first. */
+    private static void copyBackwards(long end, long to, long bytes) {
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, end - at - VECTOR_BYTES, ORDER);
+            x.blend(0f, x.abs().lt(SMALLEST)).rearrange(BACKWARDS).intoMemorySegment(ALL, to + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            float x = Raw.getFloat(end - at - Float.BYTES);
             Raw.setFloat(to + at, Math.abs(x) < SMALLEST ? 0 : x);
         }
     }

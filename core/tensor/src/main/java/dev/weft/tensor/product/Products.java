@@ -46,18 +46,29 @@ public final class Products {
 
     /** Packs {@code a}, or its transpose, into aligned memory of at least {@link #leftBytes}. */
     public static Packed packLeft(Matrix a, boolean transpose, MemorySegment into) {
+        return packLeft(a, transpose, false, into);
+    }
+
+    /** @param reversed whether the terms are for a chain that {@linkplain Summation#descends descends} */
+    public static Packed packLeft(Matrix a, boolean transpose, boolean reversed, MemorySegment into) {
         int m = transpose ? a.cols() : a.rows();
         int k = transpose ? a.rows() : a.cols();
-        Packing.left(Raw.address(a), Raw.strideBytes(a), transpose, m, k, Raw.address(into, leftBytes(m, k)));
+        Packing.left(Raw.address(a), Raw.strideBytes(a), transpose, reversed, m, k, Raw.address(into, leftBytes(m, k)));
         Reference.reachabilityFence(a);
         return new Packed(into, m, k, Packed.Side.LEFT, false);
     }
 
     /** Packs {@code b}, or its transpose, into aligned memory of at least {@link #rightBytes}. */
     public static Packed packRight(Matrix b, boolean transpose, MemorySegment into) {
+        return packRight(b, transpose, false, into);
+    }
+
+    /** @param reversed whether the terms are for a chain that {@linkplain Summation#descends descends} */
+    public static Packed packRight(Matrix b, boolean transpose, boolean reversed, MemorySegment into) {
         int k = transpose ? b.cols() : b.rows();
         int n = transpose ? b.rows() : b.cols();
-        Packing.right(Raw.address(b), Raw.strideBytes(b), transpose, k, n, Raw.address(into, rightBytes(k, n)));
+        Packing.right(
+                Raw.address(b), Raw.strideBytes(b), transpose, reversed, k, n, Raw.address(into, rightBytes(k, n)));
         Reference.reachabilityFence(b);
         return new Packed(into, n, k, Packed.Side.RIGHT, false);
     }
@@ -88,8 +99,8 @@ public final class Products {
     }
 
     /**
-     * Multiplies packed operands, and rounds the sums as {@code summation} says. {@code firstTerm} terms of each sum
-     * come before these operands.
+     * Multiplies packed operands, and rounds the sums as {@code summation} says. Their inner index begins at {@code firstTerm}
+     * of the whole one, and lies within one chain. If that chain descends, both must have been packed reversed.
      */
     public static void multiply(
             Packed left,
@@ -112,7 +123,8 @@ public final class Products {
         }
         Raw.address(right.data(), rightBytes(right.inner(), right.outer()));
         if (left.inner() > 0) {
-            new CacheBlocking(left, right, accumulate, summation, firstTerm)
+            int start = summation.startInChain(Span.of(left.inner()).shift(firstTerm));
+            new CacheBlocking(left, right, accumulate, summation, start)
                     .multiply(rows, cols, Raw.address(c), Raw.strideBytes(c));
         } else if (!accumulate) {
             c.clear();
@@ -128,8 +140,8 @@ public final class Products {
     }
 
     /**
-     * Multiplies unpacked operands, and rounds the sums as {@code summation} says. {@code firstTerm} terms of each sum
-     * come before these operands.
+     * Multiplies unpacked operands, and rounds the sums as {@code summation} says. Their inner index begins at {@code firstTerm}
+     * of the whole one, and lies within one chain.
      */
     public static void multiply(
             Matrix a,
@@ -146,16 +158,23 @@ public final class Products {
         if (inner == 0 && !accumulate) {
             c.clear();
         }
+        boolean descends = summation.descends(Span.of(inner).shift(firstTerm));
         for (int col = 0; col < c.cols(); col += BLOCK) {
             Span cols = block(col, c.cols());
             for (int k = 0; k < inner; k += BLOCK) {
-                Span depth = block(k, inner);
+                Span depth = descends ? new Span(Math.max(0, inner - k - BLOCK), inner - k) : block(k, inner);
                 Packed right = packRight(
-                        window(b, tb, depth, cols), tb, RIGHT.take(rightBytes(depth.length(), cols.length())));
+                        window(b, tb, depth, cols),
+                        tb,
+                        descends,
+                        RIGHT.take(rightBytes(depth.length(), cols.length())));
                 for (int row = 0; row < c.rows(); row += BLOCK) {
                     Span rows = block(row, c.rows());
                     Packed left = packLeft(
-                            window(a, ta, rows, depth), ta, LEFT.take(leftBytes(rows.length(), depth.length())));
+                            window(a, ta, rows, depth),
+                            ta,
+                            descends,
+                            LEFT.take(leftBytes(rows.length(), depth.length())));
                     Matrix part = c.window(new Rect(rows, cols));
                     multiply(
                             left,
@@ -165,7 +184,7 @@ public final class Products {
                             part,
                             accumulate || k > 0,
                             summation,
-                            firstTerm + k);
+                            firstTerm + depth.from());
                 }
             }
         }
