@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  *       a residual network, and the errors that return to it.
  *   <li>A wide product that has a row for each example rounds its running sums after every 128th term. If it has more than 4,096
  *       terms it is two chains that meet in the middle, so that a micro-batch passes half as many nodes in turn. A product of the
- *       batch itself stays one chain, since the batch may be sparse.
+ *       batch itself stays one chain, since the batch may be sparse. So do those of a residual network, since a node where sums
+ *       end carries the stream too, and would be overloaded by a second chain.
  * </ol>
  *
  * <p>The state, sums over the batch such as gradients, the batch itself and all scoring stay in float32.
@@ -69,7 +70,9 @@ final class MixedPrecision implements Program {
     private static Step rounded(Step step) {
         List<Operator> operators = step.operators();
         BitSet narrowed = operandsOfProducts(operators);
-        narrowed.or(skippingOrGated(operators));
+        BitSet streams = skipping(operators);
+        narrowed.or(streams);
+        narrowed.or(gated(operators));
         BitSet ofTheBatch = partsOfTheBatch(operators);
         narrowed.andNot(ofTheBatch);
         step.state().values().forEach(narrowed::clear);
@@ -87,7 +90,9 @@ final class MixedPrecision implements Program {
                         case Operator.Product product
                         when product.shape().batched() && product.shape().cols() >= ROUNDED_COLUMNS_MIN ->
                             withRoundedSums(
-                                    product, operators.get(product.left()).shape(), ofTheBatch.get(product.left()));
+                                    product,
+                                    operators.get(product.left()).shape(),
+                                    ofTheBatch.get(product.left()) || !streams.isEmpty());
                         default -> operator;
                     });
         }
@@ -102,7 +107,22 @@ final class MixedPrecision implements Program {
         return operands;
     }
 
-    private static BitSet skippingOrGated(List<Operator> operators) {
+    private static BitSet gated(List<Operator> operators) {
+        BitSet found = new BitSet();
+        for (int id = 0; id < operators.size(); id++) {
+            found.set(
+                    id,
+                    operators.get(id) instanceof Operator.Apply apply
+                            && apply.shape().batched()
+                            && apply.shape().cols() >= ROUNDED_COLUMNS_MIN
+                            && apply.formula() instanceof Formula.Binary top
+                            && top.function() == Formula.BinaryFunction.GATE);
+        }
+        return found;
+    }
+
+    /** Finds the wide values that pass products by, to be added to their result. */
+    private static BitSet skipping(List<Operator> operators) {
         BitSet found = new BitSet();
         // The depth of a value is the most products that an example has passed on its way there.
         int[] depths = new int[operators.size()];
@@ -117,9 +137,6 @@ final class MixedPrecision implements Program {
                     .orElse(0);
             depths[id] = deepest + (operator instanceof Operator.Product ? 1 : 0);
             if (operator instanceof Operator.Apply apply && apply.shape().cols() >= ROUNDED_COLUMNS_MIN) {
-                if (apply.formula() instanceof Formula.Binary top && top.function() == Formula.BinaryFunction.GATE) {
-                    found.set(id);
-                }
                 addends(apply.formula())
                         .map(apply.inputs()::get)
                         .filter(input -> depths[input] < deepest
@@ -154,9 +171,9 @@ final class MixedPrecision implements Program {
         return parts;
     }
 
-    private static Operator withRoundedSums(Operator.Product product, Shape left, boolean ofTheBatch) {
+    private static Operator withRoundedSums(Operator.Product product, Shape left, boolean staysOneChain) {
         int terms = product.transposeLeft() ? left.rows() : left.cols();
-        int meeting = ofTheBatch || terms <= ONE_CHAIN_TERMS_MAX
+        int meeting = staysOneChain || terms <= ONE_CHAIN_TERMS_MAX
                 ? Integer.MAX_VALUE
                 : Math.ceilDiv(terms, 2 * Summation.SEGMENT) * Summation.SEGMENT;
         // Two chains together have the relative error of one of them.
