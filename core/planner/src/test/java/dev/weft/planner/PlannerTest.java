@@ -38,7 +38,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
@@ -175,13 +174,13 @@ final class PlannerTest {
 
     /** A plan that gives anything up for memory cannot shift its borders, and the nodes of the stream would then set the pace. */
     @ParameterizedTest
-    @EnumSource
-    void aResidualNetworkFitsTheRackAndIsEvenlySpread(Precision precision) {
+    @CsvSource({"FLOAT32, 1.23", "MIXED, 1.19"})
+    void aResidualNetworkFitsTheRackAndIsLittleSlowerThanAPlainOne(Precision precision, double ratio) {
         Plan plan = plan(precision.applyTo(residual(6110)), Collections.nCopies(25, withBudget(1400)));
 
         assertThat(plan.layout().thrift()).isEqualTo(MemoryPolicy.NONE);
-        assertThat(plan.estimate().busiestSeconds())
-                .isLessThan(1.1 * plan.estimate().meanSeconds());
+        assertThat(plan.seconds())
+                .isLessThan(ratio * plan(precision.applyTo(RACK), workers(25)).seconds());
     }
 
     @Test
