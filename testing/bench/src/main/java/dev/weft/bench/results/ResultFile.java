@@ -36,6 +36,9 @@ public final class ResultFile {
     @CommandLine.Option(names = "--note", description = "What else a reader must know about the run.")
     String note;
 
+    @CommandLine.Option(names = "--faults", description = "What was done to the cluster from outside, during the run.")
+    String faults;
+
     /** Writes the figures behind the facts that every run has, unless no folder was named. */
     public void write(String workload, CommandLine command, Map<String, Object> figures) {
         if (folder == null) {
@@ -50,6 +53,9 @@ public final class ResultFile {
         run.put("machines", machines != null ? machines : processor());
         if (note != null) {
             run.put("note", note);
+        }
+        if (faults != null) {
+            run.put("faults", faults);
         }
         run.putAll(figures);
         String name = "%s-%s-%s.json".formatted(now.toString().replaceAll("[-:Z]", ""), workload, run.get("commit"));
@@ -73,7 +79,7 @@ public final class ResultFile {
         while (words.hasNext()) {
             String word = words.next();
             String option = word.split("=", 2)[0];
-            if (!Set.of("--results", "--commit", "--machines", "--note", "--server", "--trace")
+            if (!Set.of("--results", "--commit", "--machines", "--note", "--faults", "--server", "--trace")
                     .contains(option)) {
                 text.add(word.matches("[\\w.,=-]+") ? word : '"' + word + '"');
                 continue;

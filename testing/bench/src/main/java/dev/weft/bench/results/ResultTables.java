@@ -20,9 +20,12 @@ final class ResultTables {
                     .collect(Collectors.joining("; "));
         }
 
-        String ratio() {
-            double ratio = series.median().samplesPerSecond() / first.median().samplesPerSecond();
-            return first.isBaseline() && series != first ? String.format(Locale.ROOT, "%.2f", ratio) : "";
+        String ratios() {
+            return series.runs().stream()
+                    .filter(_ -> first.isBaseline() && series != first)
+                    .flatMap(run -> first.ratioOf(run).stream())
+                    .map(ratio -> String.format(Locale.ROOT, "%.2f", ratio))
+                    .collect(Collectors.joining("; "));
         }
     }
 
@@ -43,8 +46,9 @@ final class ResultTables {
     private static final List<Column<Comparison>> COMPARISONS = List.of(
             new Column<>("Machines", row -> row.series.median().cluster()),
             new Column<>("Program", row -> row.series.name()),
+            new Column<>("Commit", row -> row.series.median().text("commit")),
             new Column<>("Samples a second, in each run", Comparison::rates),
-            new Column<>("Median over that before", Comparison::ratio));
+            new Column<>("Over that before, on the same machines", Comparison::ratios));
 
     private static final List<Column<RecordedRun>> MAIN_JOBS = List.of(
             RUN,
