@@ -62,6 +62,9 @@ There were three causes. Blocks of models and the page cache were not among them
 
 The gap was at first the whole time that the node needed to repay its debt. Lines then stayed at their shortest, and at the lightest load on `rack` a fifth of the steady arrivals were refused while the quota was not used up. It is now a quarter of that time.
 
+The pace at first allowed the whole fifth. But nodes are interrupted at different moments, and each interruption also starves the layers behind it. On three local workers training then kept 69% to 74% of its speed
+under a light load, and 61% to 70% of its speed alone, in shortened runs. So brief work is paced to 15%, which leaves the other 5% to long work.
+
 **The new attempts.** Nodes that queries had slowed to a third were rightly left out, or given far smaller shares, and the quota now prevents that. But the balancer would also open an attempt, on six seconds of
 evidence, for shares that left no room to move tiles. Every later change then took another. A job that can shift tiles now takes only shares from which it can shift again.
 

@@ -17,11 +17,14 @@ public final class TokenBucketQuota implements CpuQuota {
     /** What long work gets even when brief work has taken the whole share. */
     private static final double RESERVED_SHARE = 0.05;
 
+    /**
+     * What the gateways aim to leave to brief work. It takes from each node at a different moment, and each time the nodes behind
+     * that one wait as well, so training loses about half as much again as is taken.
+     */
+    private static final double PACED_SHARE = SHARE - RESERVED_SHARE;
+
     private static final long SAVINGS_NANOS = 500_000_000;
     private static final long OVERDRAFT_NANOS = 1_000_000_000;
-
-    /** Long work keeps a node a turn or two in debt, which is no reason to start fewer statements. */
-    private static final long USUAL_DEBT_NANOS = 100_000_000;
 
     private static final long INDIRECT_COST_EVERY_NANOS = 250_000_000;
 
@@ -37,6 +40,7 @@ public final class TokenBucketQuota implements CpuQuota {
     private final LongSupplier clock;
     private final Balance shared;
     private final Balance reserved;
+    private final Balance paced;
     private final IndirectCost indirect;
     private long refilledAt;
     private long indirectAt;
@@ -49,6 +53,7 @@ public final class TokenBucketQuota implements CpuQuota {
         this.clock = nanoClock;
         this.shared = new Balance(SHARE * cores);
         this.reserved = new Balance(RESERVED_SHARE * cores);
+        this.paced = new Balance(PACED_SHARE * cores);
         this.refilledAt = nanoClock.getAsLong();
         this.indirectAt = refilledAt;
     }
@@ -63,10 +68,10 @@ public final class TokenBucketQuota implements CpuQuota {
         indirect.noteSystem(cpuNanos);
     }
 
-    /** Returns how long the node needs to get out of unusual debt, if it is sent nothing more. */
+    /** Returns how long the node needs to repay what brief work has taken beyond its share, if it is sent nothing more. */
     public synchronized long recoveryNanos() {
         refill();
-        return shared.nanosUntil(-USUAL_DEBT_NANOS);
+        return paced.nanosUntil(0);
     }
 
     @Override
@@ -83,9 +88,7 @@ public final class TokenBucketQuota implements CpuQuota {
         indirect.noteClients(cpuNanos);
         refill();
         shared.add(-cpuNanos);
-        if (!brief) {
-            reserved.add(-cpuNanos);
-        }
+        (brief ? paced : reserved).add(-cpuNanos);
     }
 
     /** Returns how long it is until more work may be done. Zero means now. */
@@ -112,6 +115,7 @@ public final class TokenBucketQuota implements CpuQuota {
             indirectAt = now;
         }
         shared.add(elapsed * shared.rate - cost);
+        paced.add(elapsed * paced.rate - cost);
         reserved.add(elapsed * reserved.rate);
         refilledAt = now;
     }

@@ -22,6 +22,7 @@ final class TokenBucketQuotaTest {
     void longWorkGetsAFifthAndNeverDelaysBriefWork() {
         assertThat(compete(false, true).lengthy()).isBetween(0.19, 0.21);
         assertThat(cpuQuota.waitNanos(true)).isZero();
+        assertThat(cpuQuota.recoveryNanos()).isZero();
     }
 
     @Test
@@ -44,8 +45,8 @@ final class TokenBucketQuotaTest {
 
     /** The node holds nothing back here, and a statement costs it as much again as its threads are charged. */
     @ParameterizedTest
-    @CsvSource({"1, 10", "1, 150", "3, 40", "5, 30"})
-    void gatewaysThatKeepTheirPaceTakeAFifthInAll(int gateways, long directMillis) {
+    @CsvSource({"1, 10", "1, 100", "3, 35", "5, 20"})
+    void gatewaysThatKeepTheirPaceTakeFifteenPercentInAll(int gateways, long directMillis) {
         Pace pace = new Pace(() -> now);
         long[] startedAt = new long[gateways];
         for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
@@ -58,7 +59,7 @@ final class TokenBucketQuotaTest {
             }
         }
 
-        assertThat((double) cpuNanos / now).isBetween(0.19, 0.21);
+        assertThat((double) cpuNanos / now).isBetween(0.14, 0.16);
     }
 
     @Test
