@@ -20,6 +20,7 @@
     <module>sql/models</module>
     <module>sql/io</module>
     <module>sql/lake</module>
+    <module>sql/preempt</module>
     <module>sql/trino</module>
     <module>server</module>
     <module>testing/testkit</module>
@@ -92,6 +93,11 @@
       <dependency>
         <groupId>dev.weft</groupId>
         <artifactId>weft-training</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-preempt</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -26,12 +26,11 @@ bytes and a refusal costs one HTTP request. Trino's protocol allows that, since 
 - **A line is as long as can be served in four seconds,** by Little's law from recent holding times. A fixed length is either too short for a burst on large machines, or takes minutes to drain on small ones.
 - **When something is short, the greediest loses it.** The same `FairQueue` orders statements, password hashes and long plannings, and `SlowClients` applies the rule to connections.
 
-**A turn that overruns loses its thread.** Java cannot stop a thread, and Trino's compiled expressions never look at an interrupt. So each function over texts, arrays or lambdas now passes a checkpoint.
+**A turn that overruns loses its thread.** Java cannot stop a thread, and Trino's compiled expressions never look at an interrupt. So its loops now pass [checkpoints](stopping-queries.md).
 That makes a query killable, but until someone kills it, it would still hold one of the executor's four threads. `TurnRunner` therefore lends each turn to another thread and stops waiting after 150 ms of processor time.
 At first the system's own queries were exempt. But a model's source is a user's text, and one `CREATE MODEL` with an endless expression left `SELECT count(*)` unanswered on three nodes until it was cancelled.
 Their turns are now lent in the same way, in a rotation of their own that the quota neither counts nor pauses.
-Functions of numbers alone were at first thought too cheap to need a checkpoint. In a SQL routine they are not: Trino looks for an interrupt only in every thousandth round of one loop, so five nested loops of 900 rounds
-kept 5.6 cores busy after their query was cancelled. Within a routine, every call now passes a checkpoint. And 45 routines that each called the one before them twice ended all three nodes, since each call has its own copy of the callee's state.
+Memory is another matter: 45 routines that each called the one before them twice ended all three nodes, since each call has its own copy of the callee's state.
 
 This replaced the queues after planning as the only gate, the separate limit on bodies, the count of waiting long statements, and the two semaphores of sign-ins. The guard of the heap stays, since admission cannot know what one row will take.
 

@@ -16,6 +16,9 @@ has a share, and what is over the rate is counted. Changes to users and grants a
 
 Trino's event listeners would have been the public way to hear of statements. But as soon as there is one, Trino prints every finished query's plan as text and as JSON. We replace `QueryMonitor` instead.
 
+A statement's text need not show what it does: `CALL system.run_command(substr(...))` computes a command, and could keep it in the middle that a long text loses. No rule about texts
+ends that, so each command is now recorded by the code that runs it, unless it is the very text that the client sent.
+
 ## Secrets
 
 The simple rule, to cut a text at the word `password`, would let `/* password */ DROP TABLE t` hide itself. So a statement that ran is cut only where its own parser finds a

@@ -51,7 +51,7 @@ Now the last quarter is for users who hold none, and it takes five.
 
 ## Not done
 
-- Some other function may build a large tree of small objects in one call. Then the node ends, as before.
+- The engine's loops now [look at the heap too](stopping-queries.md). A library without such checkpoints may still build a large tree of small objects in one call. Then the node ends, as before.
 - A huge array outside a function, as in a projection's output, fails its query with the JVM's bare "Java heap space", and only after the usual retries.
 
 ## Programs

@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
+      <artifactId>weft-sql-preempt</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
       <artifactId>weft-sql-tables</artifactId>
     </dependency>
     <dependency>

@@ -5,6 +5,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -26,6 +27,7 @@ import dev.weft.sql.trino.internal.CompiledExpressions;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.StuckThreads;
+import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.host.TaskService;
 import dev.weft.sql.trino.task.placed.RunningTasks;
 import dev.weft.sql.trino.web.SlowClients;
@@ -107,6 +109,7 @@ public final class SqlEngine implements AutoCloseable {
                 .quiet()
                 .initialize());
 
+        Checkpoint.install(engine.part(QueryInspector.class));
         SlowClients.guard(engine.part(HttpServer.class));
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())

@@ -55,7 +55,7 @@ import dev.weft.sql.trino.plan.RepeatableProperty;
 import dev.weft.sql.trino.plan.RestartableProcedures;
 import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
-import dev.weft.sql.trino.preempt.CancellableRules;
+import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.BoundedPreparedStatements;
 import dev.weft.sql.trino.web.Probes;
@@ -104,7 +104,6 @@ import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
-import io.trino.sql.planner.RuleStatsRecorder;
 import io.trino.transaction.TransactionManagerModule;
 import jakarta.servlet.Filter;
 import java.util.List;
@@ -144,6 +143,7 @@ final class TrinoModules {
             binder.bind(AbandonedQueryReaper.OfTasks.class).in(Singleton.class);
             binder.bind(StuckThreads.class).in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(QueryInspector.class).in(Singleton.class);
             binder.bind(TpchTextRelease.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class).in(Singleton.class);
@@ -244,7 +244,6 @@ final class TrinoModules {
         binder.bind(PreparedStatementEncoder.class)
                 .to(BoundedPreparedStatements.class)
                 .in(Singleton.class);
-        binder.bind(RuleStatsRecorder.class).toInstance(new CancellableRules());
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever clients send to the smallest of gateways, it stays up, serves the others, and its job keeps its attempt. */
 final class HostileClientsTest {
@@ -33,7 +34,7 @@ final class HostileClientsTest {
 
     /** Frames of a query's work. The generated class that only names Trino's release is also on the stacks of idle threads. */
     private static final Pattern AT_WORK = Pattern.compile(
-            "TurnRunner\\$Turn\\.take|io\\.trino\\.(sql\\.planner|\\$gen\\.(?!Trino_))|IrExpressionOptimizer");
+            "TurnRunner\\$Turn\\.take|io\\.trino\\.(sql\\.(planner|ir)|\\$gen\\.(?!Trino_))|IrExpressionOptimizer");
 
     private static LocalCluster cluster;
     private static Sql admin;
@@ -110,7 +111,11 @@ final class HostileClientsTest {
                         "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
     }
 
-    /** They spin in a row's lambdas, in those of a constant, in a routine's one long loop and its many short ones, and in the optimizer. */
+    /**
+     * They spin in a row's lambdas, in those of a constant, in a routine's one long loop and its many short ones, in the
+     * optimizer, in loops that call nothing, within one call of a function, within one page of a window, and where Trino
+     * interrupts nobody.
+     */
     static Stream<String> spinningQueries() {
         String tables = IntStream.range(1, 200)
                 .mapToObj(each -> " JOIN numbers t%d ON t%<d.n = t%d.n".formatted(each, each - 1))
@@ -118,6 +123,14 @@ final class HostileClientsTest {
         String shortLoops = Stream.of("a", "b", "c", "d", "e")
                 .map("SET %1$s = 0; WHILE %1$s < 900 DO SET %1$s = %1$s + 1; "::formatted)
                 .collect(Collectors.joining());
+        String bareLoops = IntStream.range(0, 40)
+                .mapToObj(
+                        "SET a%1$d = true; SET b%1$d = true; WHILE a%1$d DO SET a%1$d = b%1$d; SET b%1$d = false; "
+                                ::formatted)
+                .collect(Collectors.joining());
+        String flags =
+                IntStream.range(0, 40).mapToObj("a%1$d, b%1$d"::formatted).collect(Collectors.joining(", "));
+        String search = "strpos(rpad('', 9000000 + %s, 'a'), rpad('', 900000, 'a') || 'b')";
         return Stream.of(
                 Attack.SPIN,
                 "SELECT reduce(sequence(1, 9999), 0e0, (s, x) -> reduce(sequence(1, 9999), s,"
@@ -127,7 +140,18 @@ final class HostileClientsTest {
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN DECLARE a, b, c, d, e bigint; " + shortLoops
                         + "SET n = n % 7 + e; " + "END WHILE; ".repeat(5)
                         + "RETURN n; END SELECT sum(spin(n)) FROM numbers",
-                "SELECT count(*) FROM numbers t0" + tables);
+                "SELECT count(*) FROM numbers t0" + tables,
+                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN DECLARE " + flags + " boolean; " + bareLoops
+                        + "END WHILE; ".repeat(40) + "RETURN n; END SELECT sum(spin(n)) FROM numbers",
+                "SELECT count(*) FROM numbers WHERE rpad('', 9000000 + n, 'a') LIKE '%' || rpad('', 50000 + n, 'a_') || 'b%'",
+                "SELECT max(json_exists('[' || rpad('', 2000 + 2 * n, '1,') || '1]',"
+                        + " 'lax $[*]?(exists($[*]?(exists($[*]?(exists($[*]?(@ > 2)))))))')) FROM numbers",
+                "SELECT max(" + search.formatted("n") + ") FROM numbers",
+                "SELECT max(CAST(rpad('0.', 9000000 + n, '9') AS decimal(38, 2))) FROM numbers",
+                "SELECT count(*) FROM (SELECT a.n FROM numbers a, numbers b WHERE b.n <= 30)"
+                        + " MATCH_RECOGNIZE (ORDER BY n MEASURES count(*) AS c PATTERN (A* B) DEFINE B AS n < 0)",
+                "SELECT * FROM (VALUES " + search.formatted("random(2)") + ")",
+                "CALL system.runtime.kill_query(CAST(" + search.formatted("0") + " AS varchar), '')");
     }
 
     @ParameterizedTest(name = "{index}")
@@ -140,6 +164,33 @@ final class HostileClientsTest {
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
         awaitIdleThreads();
+    }
+
+    @Test
+    void aLoopThatCallsNoFunctionIsHeldToTheQuota() {
+        CompletableFuture<String> spinning = outcome(
+                "looper",
+                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE true DO SET n = n; END WHILE; RETURN n; END"
+                        + " SELECT sum(spin(n)) FROM numbers");
+        Await.until(
+                "it is paused",
+                () -> cluster.nodes().stream().anyMatch(node -> threads(node).contains("TurnRunner$Turn.pause(")));
+        running("user = 'looper'")
+                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+        assertThat(spinning.join()).contains("Enough");
+        awaitIdleThreads();
+    }
+
+    /** These are spelled out while their task is planned, where Trino counts no memory. */
+    @ParameterizedTest
+    @ValueSource(strings = {"PERMUTE(A, B, C, D, E, F, G, H, I, J, K, L)", "A{2000000000}"})
+    void aRowPatternThatWouldFillTheHeapIsBlamed(String pattern) {
+        assertThat(outcome(
+                                "matcher",
+                                "SELECT * FROM numbers MATCH_RECOGNIZE (ORDER BY n MEASURES count(*) AS c PATTERN (%s) DEFINE A AS n < 0)"
+                                        .formatted(pattern))
+                        .join())
+                .contains("exceeds the memory limit");
     }
 
     /** A model's source is run by the system, as a query that is outside the clients' quota. */
@@ -179,14 +230,11 @@ final class HostileClientsTest {
     }
 
     @Test
-    void nestingAndSearchesHaveLimits() {
+    void nestingHasALimit() {
         assertThatThrownBy(() -> admin.run("SELECT " + "(".repeat(501) + "1" + ")".repeat(501)))
                 .hasMessageContaining("at most 500 deep");
         assertThat(admin.value("SELECT length('%1$s') -- %1$s".formatted("(".repeat(600))))
                 .isEqualTo(600L);
-        assertThatThrownBy(() -> admin.run(
-                        "SELECT max(strpos(rpad('', 1000000 + n, 'a'), rpad('', 500000, 'a') || 'b')) FROM numbers"))
-                .hasMessageContaining("too long to search");
     }
 
     @Test
@@ -241,6 +289,7 @@ final class HostileClientsTest {
         return cluster.nodes().stream()
                 .mapToDouble(node -> node.cpuSecondsOfThreads("turn")
                         + node.cpuSecondsOfThreads("Query-")
+                        + node.cpuSecondsOfThreads("Task-")
                         + node.cpuSecondsOfThreads("query-execution"))
                 .sum();
     }

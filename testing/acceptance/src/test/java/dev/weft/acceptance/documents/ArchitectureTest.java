@@ -60,7 +60,8 @@ final class ArchitectureTest {
         "sql.models, tensor language planner cluster executor store training sql.spi sql.tables",
         "sql.io,     tensor cluster store training sql.spi sql.tables",
         "sql.lake,   cluster sql.spi sql.tables sql.io",
-        "sql.trino,  language cluster store training sql.spi sql.tables",
+        "sql.preempt, ''",
+        "sql.trino,  language cluster store training sql.spi sql.tables sql.preempt",
     })
     void modulesDependOnlyDownwards(String module, String below) {
         String[] allowed = Stream.of((module + " " + below).split(" "))

@@ -119,6 +119,30 @@ final class TrustingClusterTest {
     }
 
     @Test
+    void aCommandIsRecordedHoweverItsTextWasMade() {
+        String padding = "x".repeat(5000);
+        try (Sql slyer = Sql.connect(cluster.jdbcUrl(0), "slyer")) {
+            slyer.execute(
+                    "CALL system.run_command(substr('%sDROP MODEL IF EXISTS padded%<s', 5001, 27), 'weft', 'main')"
+                            .formatted(padding));
+            slyer.execute("CALL system.run_command(reverse('desrever STSIXE FI LEDOM PORD'), 'weft', 'main')");
+            slyer.execute("CALL system.run_command('CREATE USER computed PASSWORD ''sesame-street''', 'weft', 'main')");
+            slyer.execute("DROP USER computed");
+
+            String events =
+                    "SELECT statement FROM system.audit WHERE user = 'slyer' AND event = 'change' AND outcome = ";
+            Await.until(
+                    "all four are recorded",
+                    () -> slyer.rows(events + "'finished'").size() == 4);
+            assertThat(slyer.column(events + "'called'"))
+                    .map(Object::toString)
+                    .hasSize(3)
+                    .contains("DROP MODEL IF EXISTS padded", "DROP MODEL IF EXISTS reversed")
+                    .noneMatch(text -> text.contains("sesame"));
+        }
+    }
+
+    @Test
     void aCatalogsCredentialsAreNotKeptHoweverTheStatementIsWritten() {
         String attach = "CREATE CATALOG c USING iceberg WITH (\"iceberg.catalog.type\" = 'rest', %s"
                 + "\"iceberg.rest-catalog.uri\" = 'http://me:sesame@localhost:1', \"iceberg.rest-catalog.oauth2.credential\" = 'sesame')";

@@ -9,10 +9,10 @@ import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.heap.SplitAllocation;
-import dev.weft.sql.trino.preempt.TurnRunner;
 import io.airlift.concurrent.MoreFutures;
 import io.airlift.units.Duration;
 import io.opentelemetry.api.trace.Span;
@@ -77,8 +77,8 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             LocalMemoryManager memory,
             HeapGuard heap,
             ClusterNode node) {
-        this.clientTurns = new TurnRunner(node.self().cores(), cpuQuota::waitNanos);
-        this.systemTurns = new TurnRunner(node.self().cores(), () -> 0);
+        this.clientTurns = new TurnRunner("turn", node.self().cores(), cpuQuota::waitNanos);
+        this.systemTurns = new TurnRunner("turn", node.self().cores(), () -> 0);
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
@@ -171,11 +171,11 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 return nap(nap);
             }
             heldNanos = 0;
-            CpuAccount account = used -> {
-                task.cpuNanos().addAndGet(used);
-                cpuQuota.charge(used, brief);
-            };
-            return outcomeOf(clientTurns.run(account, this::takeTurn));
+            // A turn that begins as brief may never end, so each charge is judged by itself.
+            CpuAccount account = used -> cpuQuota.charge(used, task.cpuNanos().getAndAdd(used) < BRIEF_TASK_NANOS);
+            return outcomeOf(clientTurns.run(
+                    account::charge,
+                    () -> ScopedValue.where(CpuAccount.CURRENT, account).call(this::takeTurn)));
         }
 
         /** While a turn goes on, its split counts as blocked. */

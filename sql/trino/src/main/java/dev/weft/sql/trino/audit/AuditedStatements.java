@@ -80,6 +80,7 @@ public final class AuditedStatements extends QueryMonitor {
         this.audit = audit;
         this.commands = commands;
         loop = BackgroundLoop.start("audit-statements", () -> LONG, this::recordLongOnes);
+        commands.reportTo(this::recordNested);
     }
 
     @PreDestroy
@@ -116,6 +117,20 @@ public final class AuditedStatements extends QueryMonitor {
             if (running.longFrom().passed() && unrecorded.remove(id) != null) {
                 record(running.query(), false, "running", null);
             }
+        });
+    }
+
+    /** A statement can compute the text of a command, or find it in a view, so its own text need not show what it does. */
+    private void recordNested(BasicQueryInfo query, Commands.Call call) {
+        if (call.sql().equals(AuditedText.executedBy(query.getQuery()))) {
+            return;
+        }
+        query.getSession().getRemoteUserAddress().ifPresent(address -> {
+            AuditStream stream = AuditedText.beginsWith(call.sql(), "SHOW") ? AuditStream.QUERIES : AuditStream.CHANGES;
+            audit.record(AuditEvent.of(stream, query.getSession().getUser(), address)
+                    .withStatement(
+                            query.getQueryId().toString(), textOf(AuditedText.ofParsed(call.sql()), Optional.empty()))
+                    .withOutcome("called", "In the schema " + call.schema()));
         });
     }
 

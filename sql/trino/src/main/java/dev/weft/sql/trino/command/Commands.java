@@ -17,6 +17,7 @@ import dev.weft.sql.trino.admission.Admission;
 import dev.weft.store.Store;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
+import io.trino.server.BasicQueryInfo;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /** Runs the extensions' {@link Command}s, each once, on the gateway that received it. */
 public final class Commands {
@@ -49,6 +51,7 @@ public final class Commands {
 
     private volatile DispatchManager dispatcher;
     private volatile Admission admission;
+    private volatile BiConsumer<BasicQueryInfo, Call> witness = (_, _) -> {};
 
     /** A statement's text, and the catalog and schema in which its names resolve. */
     public record Call(String id, String sql, String catalog, String schema) implements ConnectorTableFunctionHandle {
@@ -69,6 +72,11 @@ public final class Commands {
     public void gatewayStarted(DispatchManager gatewayDispatcher, Admission gatewayAdmission) {
         admission = gatewayAdmission;
         dispatcher = gatewayDispatcher;
+    }
+
+    /** Has each command reported just before it runs, together with the statement that runs it. */
+    public void reportTo(BiConsumer<BasicQueryInfo, Call> newWitness) {
+        witness = newWitness;
     }
 
     /** The ordinary SQL that runs a statement, if it is a command. */
@@ -172,6 +180,7 @@ public final class Commands {
             SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
             scope.identify(session.getUser());
             Command command = parse(call.sql());
+            witness.accept(dispatcher.getQueryInfo(new QueryId(session.getQueryId())), call);
             switch (command.weight()) {
                 case BRIEF -> {}
                 case SCANNING -> admission.awaitScanLane(new QueryId(session.getQueryId()));

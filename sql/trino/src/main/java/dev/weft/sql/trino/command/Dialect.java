@@ -6,8 +6,8 @@ import com.google.inject.Provider;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.language.Cancellation;
 import dev.weft.language.syntax.ParserCache;
+import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.trino.heap.HeapGuard;
-import dev.weft.sql.trino.preempt.TurnThread;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
@@ -53,7 +53,7 @@ public final class Dialect extends SqlParser {
         return Cancellation.during(
                 () -> {
                     outer.run();
-                    TurnThread.checkpoint();
+                    Checkpoint.pass();
                     guard.check();
                     if (deadline.passed()) {
                         throw new TrinoException(
@@ -67,7 +67,7 @@ public final class Dialect extends SqlParser {
     private String translate(String sql) {
         // A view is parsed for each use, and views of views can have millions of uses.
         heap.get().check();
-        TurnThread.checkpoint();
+        Checkpoint.pass();
         Nesting.check(sql);
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;

@@ -7,7 +7,7 @@ import static io.trino.operator.scalar.json.JsonValueFunction.JSON_VALUE_FUNCTIO
 import static java.lang.invoke.MethodType.methodType;
 
 import com.google.inject.Inject;
-import dev.weft.sql.trino.preempt.TurnThread;
+import dev.weft.sql.preempt.Checkpoint;
 import io.airlift.slice.Slice;
 import io.trino.connector.CatalogServiceProvider;
 import io.trino.metadata.FunctionManager;
@@ -39,7 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
  * nothing within a batch of rows, and lambdas let a single row grow without limit. For the same reason,
- * functions pass a {@link TurnThread#checkpoint}, where a cancelled query stops. Four aggregates get {@link ClearedSlots}.
+ * functions pass a {@link Checkpoint}, where a cancelled query stops. Four aggregates get {@link ClearedSlots}.
  */
 public final class GuardedFunctions extends FunctionManager {
     /** The chance of a check is in proportion to the result's size, which needs no counter for each thread. */
@@ -51,7 +51,7 @@ public final class GuardedFunctions extends FunctionManager {
 
     private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
 
-    /** Whether a SQL routine is being compiled. Its loops and calls can make an endless computation of the cheapest steps. */
+    /** Whether a SQL routine is being compiled. */
     private static final ScopedValue<Boolean> IN_ROUTINE = ScopedValue.newInstance();
 
     /**
@@ -64,7 +64,6 @@ public final class GuardedFunctions extends FunctionManager {
     private static final ScopedValue<AtomicInteger> STATES_MADE = ScopedValue.newInstance();
 
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
-    private final SearchedTexts searches = new SearchedTexts();
     private final ParsedTexts texts = new ParsedTexts();
     private final ClearedSlots slots;
     private final MethodHandle checkpoint;
@@ -90,7 +89,7 @@ public final class GuardedFunctions extends FunctionManager {
                     lookup.findStatic(GuardedFunctions.class, "checked", methodType(type, HeapGuard.class, type))
                             .bindTo(guard));
         }
-        checkpoint = lookup.findStatic(TurnThread.class, "checkpoint", methodType(void.class));
+        checkpoint = lookup.findStatic(Checkpoint.class, "pass", methodType(void.class));
         newState = lookup.findStatic(
                         GuardedFunctions.class,
                         "newState",
@@ -112,8 +111,8 @@ public final class GuardedFunctions extends FunctionManager {
         boolean routine = LanguageFunctionManager.isTrinoSqlLanguageFunction(function.functionId());
         ScalarFunctionImplementation plain = ScopedValue.where(IN_ROUTINE, routine)
                 .call(() -> super.getScalarFunctionImplementation(function, convention));
-        MethodHandle call = guarded(searches.limited(function, texts.limited(function, plain.getMethodHandle())));
-        if (inRoutine || canTakeLong(function)) {
+        MethodHandle call = guarded(texts.limited(function, plain.getMethodHandle()));
+        if (canTakeLong(function)) {
             call = MethodHandles.foldArguments(call, checkpoint);
         }
         return ScalarFunctionImplementation.builder()
@@ -149,8 +148,8 @@ public final class GuardedFunctions extends FunctionManager {
     }
 
     /**
-     * Whether a call may take long, and so needs a checkpoint. Functions of numbers and times alone cannot. Operators
-     * other than casts are too frequent to bear the cost.
+     * Whether a call may take long, and so needs a checkpoint, since one row can make thousands of calls without any loop.
+     * Functions of numbers and times alone cannot. Operators other than casts are too frequent to bear the cost.
      */
     private static boolean canTakeLong(ResolvedFunction function) {
         String name = function.name().functionName();

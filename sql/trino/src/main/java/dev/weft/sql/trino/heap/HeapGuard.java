@@ -80,6 +80,22 @@ public final class HeapGuard {
         check(SplitAllocation.CURRENT.isBound() ? Optional.of(SplitAllocation.CURRENT.get()) : Optional.empty());
     }
 
+    /**
+     * The same for a thread that plans a query or a task, and has allocated so much for it. No account holds that memory, and
+     * most of it is usually garbage, so it is blamed only if the running queries have counted too little to explain the heap.
+     */
+    public void checkPlanning(long allocatedBytes) {
+        try {
+            if (allocatedBytes > Heap.BYTES / 2 && pool.getReservedBytes() < Heap.BYTES / 4 && Heap.isFull()) {
+                throw tooLarge();
+            }
+            check();
+        } catch (TrinoException e) {
+            // The planner would swallow a bare one from a constant, and evaluate it again at each pass.
+            throw new RuntimeException(e.getMessage(), e);
+        }
+    }
+
     /** @param caller is empty while a statement is being planned, or its pages fetched */
     private void check(Optional<SplitAllocation> caller) {
         caller.ifPresent(SplitAllocation::throwIfStopped);

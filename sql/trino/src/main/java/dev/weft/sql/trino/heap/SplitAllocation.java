@@ -32,6 +32,11 @@ public final class SplitAllocation {
         this.ofClient = ofClient;
     }
 
+    /** Whether the current thread is running a split. */
+    public static boolean isInTurn() {
+        return CURRENT.isBound();
+    }
+
     <T> T during(Supplier<T> work) {
         Turn current = new Turn(Thread.currentThread().threadId(), THREADS.getCurrentThreadAllocatedBytes());
         turn = current;

@@ -1,2 +1,2 @@
-/** Takes the processor back from a client's expression that runs on and on, and stops it when its query is cancelled. */
+/** Tells the checkpoints of {@code sql.preempt} which threads work for a query, and when such a thread must stop. */
 package dev.weft.sql.trino.preempt;

@@ -4,31 +4,35 @@ import com.google.common.base.Throwables;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
-import io.airlift.concurrent.BoundedExecutor;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
  * Takes planning and parsing off the virtual threads, which are never preempted, and on which the node also answers
  * heartbeats. The time is charged to the queries' quota but never held back: the debt holds back the tasks themselves.
+ * Planning evaluates the rows of a {@code VALUES}, which can take for ever, so work that overruns gives up its place.
  */
 @Singleton
 final class PlanningThreads {
-    private final Executor threads;
+    /** A call that is sent again waits for the first, without using a processor. */
+    private static final Duration PLACE_TIME_MAX = Duration.ofSeconds(1);
+
+    private final TurnRunner threads;
+    private final Semaphore places;
     private final CpuAccount account;
 
     @Inject
     PlanningThreads(ClusterNode node, TokenBucketQuota quota) {
         // Threads are few, because each runnable one gets as much of a core as training does.
-        this.threads = new BoundedExecutor(
-                Executors.newCachedThreadPool(
-                        Thread.ofPlatform().daemon().name("task-work-", 0).factory()),
-                4 + 4 * node.self().cores());
+        this.places = new Semaphore(4 + 4 * node.self().cores(), true);
+        this.threads = new TurnRunner("task-work", node.self().cores(), () -> 0);
         this.account = quota.forOverhead();
     }
 
@@ -36,9 +40,16 @@ final class PlanningThreads {
         if (!Thread.currentThread().isVirtual()) {
             return work.get();
         }
+        CompletableFuture<T> result;
+        places.acquireUninterruptibly();
         try {
-            return CompletableFuture.supplyAsync(() -> account.charging(work), threads)
-                    .join();
+            Deadline deadline = Deadline.after(PLACE_TIME_MAX);
+            result = threads.run(account::charge, work, () -> !deadline.passed());
+        } finally {
+            places.release();
+        }
+        try {
+            return result.join();
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(e.getCause());
             throw e;

@@ -46,8 +46,7 @@ final class PlacedTask implements RemoteTask {
     private boolean delivering;
     private boolean created;
     private boolean watched;
-    private Optional<Ending> ending = Optional.empty();
-    private boolean endingSent;
+    private boolean ending;
 
     PlacedTask(
             TaskAssignment assignment,
@@ -171,18 +170,21 @@ final class PlacedTask implements RemoteTask {
     }
 
     private synchronized void tell(Runnable news) {
-        if (ending.isEmpty() && !seen.status().state().isTerminatingOrDone()) {
+        if (!ending && !seen.status().state().isTerminatingOrDone()) {
             news.run();
             recount();
             wake();
         }
     }
 
+    /** This overtakes an update that is under way, since the node may be planning the task for ever. */
     private synchronized void end(Ending how) {
-        if (ending.isEmpty() && !seen.status().state().isDone()) {
-            ending = Optional.of(how);
-            started = true;
-            wake();
+        if (!ending && !seen.status().state().isDone()) {
+            ending = true;
+            Thread.startVirtualThread(() -> {
+                orGiveUp(() -> host.end(getTaskId(), how));
+                startWatching();
+            });
         }
     }
 
@@ -205,12 +207,7 @@ final class PlacedTask implements RemoteTask {
     }
 
     private synchronized Optional<Runnable> nextDelivery() {
-        if (ending.isPresent() && !endingSent) {
-            endingSent = true;
-            Ending how = ending.get();
-            return Optional.of(() -> host.end(getTaskId(), how));
-        }
-        if (ending.isEmpty() && outbox.hasNews() && !seen.status().state().isTerminatingOrDone()) {
+        if (!ending && outbox.hasNews() && !seen.status().state().isTerminatingOrDone()) {
             PendingUpdate pending = outbox.take();
             boolean first = !created;
             created = true;

@@ -1,10 +1,9 @@
-package dev.weft.sql.trino.preempt;
+package dev.weft.sql.preempt;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.weft.sql.spi.statement.CpuAccount;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -24,26 +25,38 @@ import java.util.function.Supplier;
 public final class TurnRunner {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long OVERRUN_CPU_NANOS = MILLISECONDS.toNanos(150);
+
+    /** A turn that runs on for this long after it was asked to pause is taken to be in one of the {@link HotLoops}. */
+    private static final long HEEDLESS_CPU_NANOS = MILLISECONDS.toNanos(500);
+
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(50);
+    private static final Executor SLICE_END =
+            CompletableFuture.delayedExecutor(SLICE_NANOS, NANOSECONDS, Runnable::run);
 
     /** The longest wait for a core. It is bounded because whoever has a core may be inside a call that has no checkpoint. */
     private static final long CORE_WAIT_SECONDS_MAX = 30;
 
-    private final Executor threads = Executors.newCachedThreadPool(TurnThread::new);
+    private final Executor threads;
     private final Semaphore cores;
     private final LongSupplier pauseNanos;
 
     /** @param pauseNanos how long a turn that has overrun must wait before its next slice */
-    public TurnRunner(int cores, LongSupplier pauseNanos) {
+    public TurnRunner(String name, int cores, LongSupplier pauseNanos) {
+        this.threads = Executors.newCachedThreadPool(work -> new TurnThread(work, name));
         this.cores = new Semaphore(cores, true);
         this.pauseNanos = pauseNanos;
     }
 
-    /** Returns when the work is done or has overrun. The account is charged as it goes. */
-    public <T> CompletableFuture<T> run(CpuAccount account, Supplier<T> work) {
+    /** Returns when the work is done or has overrun. The account is told of the processor time as it goes, in nanoseconds. */
+    public <T> CompletableFuture<T> run(LongConsumer account, Supplier<T> work) {
+        return run(account, work, () -> true);
+    }
+
+    /** The same, but it also returns once the caller is no longer patient, as it may not be with work that is blocked. */
+    public <T> CompletableFuture<T> run(LongConsumer account, Supplier<T> work, BooleanSupplier patient) {
         Turn turn = new Turn(account);
         CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> turn.take(work), threads);
-        while (!result.isDone() && !turn.throttleIfOverrun()) {
+        while (!result.isDone() && !turn.pauseIfOverrun() && patient.getAsBoolean()) {
             try {
                 result.get(SLICE_NANOS, NANOSECONDS);
             } catch (TimeoutException | ExecutionException _) {
@@ -57,14 +70,14 @@ public final class TurnRunner {
     }
 
     private final class Turn {
-        private final CpuAccount account;
+        private final LongConsumer account;
         private TurnThread thread;
         private long startCpuNanos;
         private long chargedCpuNanos;
+        private long askedCpuNanos;
         private boolean hasCore;
-        private long sliceEndNanos = System.nanoTime();
 
-        Turn(CpuAccount account) {
+        Turn(LongConsumer account) {
             this.account = account;
         }
 
@@ -75,28 +88,46 @@ public final class TurnRunner {
                 chargedCpuNanos = startCpuNanos;
             }
             try {
-                return ScopedValue.where(CpuAccount.CURRENT, account).call(work::get);
+                return work.get();
             } finally {
                 synchronized (this) {
-                    thread.throttle = null;
+                    thread.pause = null;
                     thread = null;
                 }
                 endSlice();
             }
         }
 
-        synchronized boolean throttleIfOverrun() {
+        synchronized boolean pauseIfOverrun() {
             if (thread == null || THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos < OVERRUN_CPU_NANOS) {
                 return false;
             }
-            thread.throttle = this::throttle;
+            askToPause();
+            watch();
             return true;
         }
 
-        private void throttle() {
-            if (System.nanoTime() - sliceEndNanos < 0) {
+        private synchronized void askToPause() {
+            if (thread != null) {
+                thread.pause = this::pause;
+                askedCpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+            }
+        }
+
+        /** Goes on for as long as the turn does. */
+        private synchronized void watch() {
+            if (thread == null) {
                 return;
             }
+            if (thread.pause != null
+                    && THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos > HEEDLESS_CPU_NANOS) {
+                HotLoops.switchOn();
+            }
+            SLICE_END.execute(this::watch);
+        }
+
+        private void pause() {
+            thread.pause = null;
             endSlice();
             try {
                 hasCore = cores.tryAcquire(CORE_WAIT_SECONDS_MAX, SECONDS);
@@ -105,12 +136,12 @@ public final class TurnRunner {
                 // The next checkpoint ends the turn.
                 Thread.currentThread().interrupt();
             }
-            sliceEndNanos = System.nanoTime() + SLICE_NANOS;
+            SLICE_END.execute(this::askToPause);
         }
 
         private void endSlice() {
             long cpuNanos = THREADS.getCurrentThreadCpuTime();
-            account.charge(cpuNanos - chargedCpuNanos);
+            account.accept(cpuNanos - chargedCpuNanos);
             chargedCpuNanos = cpuNanos;
             if (hasCore) {
                 hasCore = false;

@@ -1,0 +1,104 @@
+package dev.weft.sql.preempt;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/**
+ * A place where a thread stops if its query has ended, and pauses if it has had its share of the processors. Trino
+ * interrupts the threads that plan and run a query when the query ends, but hardly any of its code looks.
+ */
+public final class Checkpoint {
+    /** Looking at the stack costs as much as thousands of rounds of a loop. */
+    private static final long LOOK_AGAIN_NANOS = MILLISECONDS.toNanos(10);
+
+    /** One round in so many of the engine's loops is inspected. A turn's rounds are mostly a few instructions. */
+    private static final int TURN_ROUNDS = 1 << 14;
+
+    private static final int OTHER_ROUNDS = 1 << 10;
+
+    private static final ThreadLocal<Long> LAST_UNSAFE_NANOS = new ThreadLocal<>();
+
+    private static volatile Inspector inspector = Optional::empty;
+
+    /** Knows of reasons to stop a thread other than an interrupt. */
+    public interface Inspector {
+        /** Returns what the current thread should do at a safe place, which may be to throw. It is called often, and on any thread. */
+        Optional<Runnable> inspect();
+    }
+
+    private Checkpoint() {}
+
+    public static void install(Inspector installed) {
+        inspector = installed;
+    }
+
+    /** For a caller that knows that it may be stopped or paused. */
+    public static void pass() {
+        Thread thread = Thread.currentThread();
+        if (thread.isInterrupted()) {
+            throw new CancellationException("The query has ended");
+        }
+        if (!(thread instanceof TurnThread turn)) {
+            inspector.inspect().ifPresent(Runnable::run);
+        } else if (turn.pause instanceof Runnable pause) {
+            pause.run();
+            inspector.inspect().ifPresent(Runnable::run);
+        }
+    }
+
+    /** For the calls that {@link CheckpointAgent} puts into code which is also used for other ends. */
+    public static void passIfSafe() {
+        Thread thread = Thread.currentThread();
+        if (thread.isInterrupted()
+                || (thread instanceof TurnThread turn
+                        ? turn.pause != null || (++turn.rounds & TURN_ROUNDS - 1) == 0
+                        : (ThreadLocalRandom.current().nextInt() & OTHER_ROUNDS - 1) == 0)) {
+            passSlowly(thread);
+        }
+    }
+
+    private static void passSlowly(Thread thread) {
+        if (LAST_UNSAFE_NANOS.get() instanceof Long last && System.nanoTime() - last < LOOK_AGAIN_NANOS) {
+            return;
+        }
+        Optional<Runnable> duty = thread.isInterrupted() || thread instanceof TurnThread turn && turn.pause != null
+                ? Optional.of(Checkpoint::pass)
+                : inspector.inspect();
+        if (duty.isEmpty()) {
+            return;
+        }
+        if (isSafe(StackWalker.getInstance().walk(Stream::toList))) {
+            duty.get().run();
+        } else {
+            LAST_UNSAFE_NANOS.set(System.nanoTime());
+        }
+    }
+
+    /** It is safe if the engine is computing, rather than Weft's own code with a library, and nobody else depends on the outcome. */
+    private static boolean isSafe(List<StackFrame> stack) {
+        return stack.stream().noneMatch(Checkpoint::mustFinish)
+                && stack.stream()
+                        .map(StackFrame::getClassName)
+                        .dropWhile(name -> name.startsWith(Checkpoint.class.getPackageName()))
+                        .filter(name -> PreemptibleCode.isOfEngine(name) || name.startsWith("dev.weft."))
+                        .findFirst()
+                        .filter(PreemptibleCode::isOfEngine)
+                        .isPresent();
+    }
+
+    /**
+     * A class whose initializer fails is lost for good, other queries may be waiting for a cache's entry, and what is
+     * being closed has memory or files to give back.
+     */
+    private static boolean mustFinish(StackFrame frame) {
+        return frame.getMethodName().equals("<clinit>")
+                || frame.getClassName().startsWith("com.google.common.cache.")
+                || frame.getMethodName().startsWith("close");
+    }
+}

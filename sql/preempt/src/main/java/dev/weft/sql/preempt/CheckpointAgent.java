@@ -1,0 +1,125 @@
+package dev.weft.sql.preempt;
+
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.ClassDesc;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.security.ProtectionDomain;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Puts a {@link Checkpoint} into every loop of the {@link PreemptibleCode}, as its classes are loaded. Java cannot stop a
+ * thread from outside, and whatever takes long is a loop or a recursion. Trino's recursions go through visitors, and its
+ * streams through lambdas, so those begin with a checkpoint too. The launcher names this class's jar in {@code -javaagent}.
+ */
+public final class CheckpointAgent implements ClassFileTransformer {
+    private static final ClassDesc CHECKPOINT = ClassDesc.of(Checkpoint.class.getName());
+    private static final ClassDesc HOT_LOOPS = ClassDesc.of(HotLoops.class.getName());
+
+    /** A checkpoint leaves the stack and the variables as they were, so each method keeps its map of them. To derive it anew would load classes. */
+    private static final ClassFile FORMAT = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+
+    public static void premain(String options, Instrumentation instrumentation) {
+        instrumentation.addTransformer(new CheckpointAgent());
+    }
+
+    @Override
+    public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
+        if (name == null || !PreemptibleCode.includes(name.replace('/', '.'))) {
+            return null;
+        }
+        try {
+            return withCheckpoints(code, PreemptibleCode.isHot(name.replace('/', '.')) ? HOT_LOOPS : CHECKPOINT);
+        } catch (IllegalArgumentException _) {
+            // A client's routine can be so long that no checkpoint fits. The JVM would take an exception for "load it
+            // as it is".
+            return new byte[] {0};
+        }
+    }
+
+    /** Returns null if the class needs none. */
+    private static byte[] withCheckpoints(byte[] code, ClassDesc callee) {
+        ClassModel type = FORMAT.parse(code);
+        if (type.methods().stream().noneMatch(CheckpointAgent::needsCheckpoints)) {
+            return null;
+        }
+        return FORMAT.transformClass(type, (builder, element) -> {
+            if (element instanceof MethodModel method && needsCheckpoints(method)) {
+                builder.transformMethod(
+                        method, MethodTransform.transformingCode(new Insertion(method, callee, new HashSet<>())));
+            } else {
+                builder.with(element);
+            }
+        });
+    }
+
+    private static boolean needsCheckpoints(MethodModel method) {
+        return method.code().filter(code -> isCallback(method) || hasLoop(code)).isPresent();
+    }
+
+    private static boolean isCallback(MethodModel method) {
+        String name = method.methodName().stringValue();
+        return name.startsWith("visit") || name.startsWith("lambda$");
+    }
+
+    private static boolean hasLoop(CodeModel code) {
+        Set<Label> behind = new HashSet<>();
+        for (CodeElement element : code) {
+            if (jumpsBack(element, behind)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Must be given a method's elements in order, since it collects their labels. */
+    private static boolean jumpsBack(CodeElement element, Set<Label> behind) {
+        if (element instanceof LabelTarget target) {
+            behind.add(target.label());
+        }
+        return element instanceof BranchInstruction jump && behind.contains(jump.target());
+    }
+
+    private record Insertion(MethodModel method, ClassDesc callee, Set<Label> behind) implements CodeTransform {
+        @Override
+        public void atStart(CodeBuilder code) {
+            if (isCallback(method)) {
+                addCheckpoint(code);
+            }
+        }
+
+        @Override
+        public void accept(CodeBuilder code, CodeElement element) {
+            if (jumpsBack(element, behind)) {
+                addCheckpoint(code);
+            }
+            code.with(element);
+        }
+
+        @Override
+        public void atEnd(CodeBuilder code) {
+            method.code()
+                    .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))
+                    .ifPresent(map -> code.with(StackMapTableAttribute.of(map.entries())));
+        }
+
+        private void addCheckpoint(CodeBuilder code) {
+            code.invokestatic(callee, "passIfSafe", MTD_void);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.weft.sql.trino.preempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.ClassPath;
+import dev.weft.sql.preempt.CheckpointAgent;
+import io.trino.likematcher.LikeMatcher;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.Label;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+
+/** The agent's changes to classes, without starting a node. {@code HostileClientsTest} cancels real queries. */
+final class CheckpointAgentTest {
+    private static final String GENERATED = "io.trino.$gen.SqlRoutine_1";
+
+    @Test
+    void everyClassThatGetsCheckpointsIsStillValid() throws IOException {
+        Set<String> changed = new TreeSet<>();
+        for (ClassPath.ClassInfo type :
+                ClassPath.from(LikeMatcher.class.getClassLoader()).getAllClasses()) {
+            if (type.getName().matches("io\\.(trino|airlift)\\.[\\w.]+(\\$\\w+)*")
+                    && transformed(type.getName(), type.asByteSource().read()) instanceof byte[] code) {
+                // The JDK offers no way to verify older classes without loading them.
+                if (ClassFile.of().parse(code).majorVersion() >= ClassFile.JAVA_7_VERSION) {
+                    assertThat(ClassFile.of().verify(code)).as(type.getName()).isEmpty();
+                }
+                changed.add(type.getPackageName());
+            }
+        }
+        // A new release of Trino may move code out of the packages that the agent knows.
+        assertThat(changed)
+                .contains(
+                        "io.trino.cost",
+                        "io.trino.jsonpath",
+                        "io.trino.likematcher",
+                        "io.trino.operator.scalar",
+                        "io.trino.operator.window.matcher",
+                        "io.trino.sql.analyzer",
+                        "io.trino.sql.ir.optimizer",
+                        "io.trino.sql.planner.iterative.rule",
+                        "io.airlift.joni",
+                        "io.airlift.slice")
+                .doesNotContain("io.trino.operator.exchange", "io.trino.execution", "io.trino.memory");
+    }
+
+    @Test
+    void anEmptyLoopStops() {
+        assertThatThrownBy(() -> runInterrupted(0)).hasRootCauseInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void aLoopWithNoRoomForACheckpointIsNotLoaded() {
+        assertThatThrownBy(() -> runInterrupted(65_531)).isInstanceOf(ClassFormatError.class);
+    }
+
+    /** Makes a class with an endless loop after so many idle instructions, and runs it on an interrupted thread. */
+    private static void runInterrupted(int padding) throws ReflectiveOperationException {
+        byte[] endless = ClassFile.of()
+                .build(
+                        ClassDesc.of(GENERATED),
+                        type -> type.withFlags(ClassFile.ACC_PUBLIC)
+                                .withMethodBody(
+                                        "run",
+                                        ConstantDescs.MTD_void,
+                                        ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
+                                        code -> {
+                                            for (int each = 0; each < padding; each++) {
+                                                code.nop();
+                                            }
+                                            Label start = code.newBoundLabel();
+                                            code.goto_(start);
+                                        }));
+        byte[] code = Objects.requireNonNull(transformed(GENERATED, endless));
+        Class<?> loaded = new ClassLoader(CheckpointAgent.class.getClassLoader()) {
+            Class<?> define() {
+                return defineClass(GENERATED, code, 0, code.length);
+            }
+        }.define();
+        Thread.currentThread().interrupt();
+        try {
+            loaded.getMethod("run").invoke(null);
+        } finally {
+            Thread.interrupted();
+        }
+    }
+
+    private static byte[] transformed(String name, byte[] code) {
+        return new CheckpointAgent().transform(null, name.replace('.', '/'), null, null, code);
+    }
+}
