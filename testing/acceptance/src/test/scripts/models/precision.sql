@@ -3,12 +3,12 @@ CREATE TABLE waves AS SELECT i AS id, sin(i) AS x, cos(3 * i) AS y, sin(i) * cos
 > changed: 2000
 
 -- quiet
-CREATE MODEL exact WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 1') AS SELECT * FROM waves;
+CREATE MODEL exact WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 1') AS SELECT * FROM waves;
 -- quiet
-CREATE MODEL rounded WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 1', precision = 'mixed')
+CREATE MODEL rounded WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 1', precision = 'mixed')
 AS SELECT * FROM waves;
 -- quiet
-CREATE MODEL altered WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 3, layout = grid, block = 50')
+CREATE MODEL altered WITH (label = 'same', id = 'id', hidden = ARRAY[300, 300], seed = 3, geometry = 'nodes = 3, layout = grid, block = 50')
 AS SELECT * FROM waves;
 -- quiet
 TRAIN MODEL altered TO VERSION 0;
@@ -36,10 +36,27 @@ FROM system.iterations WHERE model = 'altered';
 > nodes | last | adds_up | waits_add_up | computed | sent
 > 3 | 40 | true | true | true | true
 
+-- A sum of more than 4,096 terms is two chains, which meet at the same term wherever the nodes' borders are.
+-- quiet
+CREATE MODEL wide WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 1', precision = 'mixed')
+AS SELECT * FROM waves;
+-- quiet
+CREATE MODEL spread WITH (label = 'same', id = 'id', hidden = ARRAY[128, 4200, 128], seed = 3, geometry = 'nodes = 3, layout = grid', precision = 'mixed')
+AS SELECT * FROM waves;
+-- quiet
+TRAIN MODEL wide TO VERSION 5;
+-- quiet
+TRAIN MODEL spread TO VERSION 5;
+SELECT w.fingerprint = s.fingerprint AS same_on_any_layout FROM wide.versions w JOIN spread.versions s USING (version) WHERE version = 5;
+> same_on_any_layout
+> true
+
 ALTER MODEL exact SET (precision = 'half');
 > ERROR: Option 'precision' must be one of 'float32', 'mixed'
 
 DROP MODEL exact;
 DROP MODEL rounded;
 DROP MODEL altered;
+DROP MODEL wide;
+DROP MODEL spread;
 DROP TABLE waves;
