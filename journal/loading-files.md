@@ -33,7 +33,7 @@ The file has 12 million rows of 8 columns: 985 MB as CSV and 494 MB as Parquet f
 | 3 nodes of one core | Parquet | 21.4 s | 23 MB/s |
 | | CSV, new table, one node killed after 14 s | 44.0 s | 22 MB/s |
 
-The client peaked at 492 MB resident.
+The client peaked at 492 MB resident. In the other direction, `weft unload` peaked at 535 MB for 6 million rows of Parquet, and at 275 MB for 12 million rows and 1.5 GB of CSV.
 
 **What went wrong.** On a full disk the gateway refused a piece while the client was still sending it, and the user read
 "Broken pipe". The gateway now reads the rest of a refused piece before it answers.

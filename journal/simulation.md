@@ -94,6 +94,31 @@ but the driver's gateway had it cached and so judged the version whole. The node
 attempt after attempt. `DamageProbe` now asks for a copy of the manifest too. With that, seeds 11,500 to 11,699 pass; but the added
 calls change what each seed does, so `DamageProbeTest` pins the case itself. [Another run](fault-campaign.md#the-simulation-found-a-bug) found a second bug.
 
+## One simulator for the store and for training
+
+The [store's simulation](collection.md#how-it-is-tested) came first, with a scheduler of virtual threads and a disk of its own. It now runs on the scheduler above, and both use one disk and one encoding of calls.
+Their faults, workloads, seeds and referees are as they were. The store keeps its own model of the catalog and of membership, because that is as slow and stale as their contracts allow, which the real ones seldom are.
+
+We compared the two arrangements on the same product code:
+
+- **Training:** over its 80 schedules every count of events is the same, and each of the seven planted bugs is caught by the same seed at the same moment.
+- **The store:** a seed gives another schedule after its first kill. The old scheduler unwound a killed thread, which could draw random numbers on its way out, whereas now it never runs again. With those draws
+  taken from another source, the old scheduler gives exactly the new counts of faults, writes and reads over the 60 schedules.
+
+| Safeguard removed from the store | Schedules | Failed before | Fail now |
+|---|--:|--:|--:|
+| Syncing a copy | 300 | 300 | 300 |
+| Syncing the directory | 300 | 300 | 300 |
+| Sparing leases that began after the collector's snapshot | 300 | 206 | 205 |
+| Waiting for every node with pins | 300 | 149 | 150 |
+| Checking chunks on a read | 300 | 135 | 132 |
+| Reporting a guarded pin after it is closed | 300 | 9 | 7 |
+| Moving uncommitted files with their group | 300 | 8 | 10 |
+| Refusing a pin older than the collector's last question | 300 | 1 | 0 |
+| The same | 3,000 | 9 | 7 |
+
+The last is too rare for the suite's 60 schedules, so `SnapshotPinsTest` now arranges it.
+
 ## A thousand nodes
 
 `Growth` runs the same code with three dedicated gateways and a 12-layer model of 15 million parameters a worker, whose

@@ -15,7 +15,8 @@ long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest 
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
 slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
-    TrainingSimulationTest RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest)
+    TrainingSimulationTest RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest
+    MatrixFunctionsTest StandardNetworkTest GradientTest CuttersTest FramesTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
 install_tools_for() {

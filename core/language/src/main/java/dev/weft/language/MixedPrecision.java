@@ -32,7 +32,10 @@ final class MixedPrecision implements Program {
     private static final int ROUNDED_COLUMNS_MIN = 128;
     /** This many roundings to bfloat16 add up to an error of about 0.7%. Four times as many need one bit more for that. */
     private static final int BFLOAT16_SEGMENTS_MAX = 32;
-    /** A sum of no more terms seldom crosses more than two nodes, and a second chain would only cost it another pass. */
+    /**
+     * The longest sum that is one chain. Such a sum seldom crosses more than two nodes, and a second chain would only
+     * cost it another pass.
+     */
     private static final int ONE_CHAIN_TERMS_MAX = 4096;
 
     private final Program exact;

@@ -85,7 +85,10 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    /** If the earlier backup has a lost version, that is its last copy, and it stays. */
+    /**
+     * Leaves a lost version out of the backup, unless the earlier backup has it. That is then its last copy, and it
+     * stays.
+     */
     private static BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<Index> earlier) {
         if (earlier.filter(index -> index.checksums().keySet().containsAll(listing.rootsOf(lost.key())))
                 .isPresent()) {

@@ -294,8 +294,9 @@ public final class Dataflow {
     }
 
     /**
-     * As a rule the oldest iteration goes first, since the next one needs its results. With slack it does not, so the classes of
-     * {@link #rank} hold across iterations, and the older one's gradients wait while the next one's micro-batches pass.
+     * An operation's class across iterations. As a rule the oldest iteration goes first, since the next one needs its
+     * results. With slack it does not, so the classes of {@link #rank} hold across iterations, and the older one's
+     * gradients wait while the next one's micro-batches pass.
      */
     private int precedence(Task task) {
         return layout.slack() > 0 && layout.thrift().window() == 0 ? urgency(task) : 0;

@@ -302,7 +302,10 @@ public final class Minimization {
         }
     }
 
-    /** Plain descent is linear, so its pending change says all that is needed of the first batch's gradient. */
+    /**
+     * Whether the first batch's gradient is kept as state. Plain descent is linear, so its pending change says all that
+     * is needed of that gradient.
+     */
     private boolean keepsGradient() {
         return options.provisional() && options.optimizer() != StandardNetwork.Optimizer.SGD;
     }
@@ -327,7 +330,7 @@ public final class Minimization {
         }
     }
 
-    /** A guess leaves the optimizer's moments as they were. */
+    /** Defines the provisional update. Its guess at a step leaves the optimizer's moments as they were. */
     private void provisionalUpdate(Trained tables, String family) {
         String gradient = family + "[$I]$X";
         String direction = switch (options.optimizer()) {

@@ -10,7 +10,7 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
  */
 public record Optimization(
         Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional) {
-    /** With one step in each iteration. */
+    /** The usual optimization, with one step in each iteration. */
     public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule) {
         this(optimizer, weightDecay, clipNorm, schedule, false);
     }

@@ -76,7 +76,10 @@ public record ArithmeticProfile(
                 withoutLight(loads, flops), flops, stateBytes, batchRows, keyedBytes, slackOf(step));
     }
 
-    /** There is slack if some state depends on the batch, but no row of the next batch depends on that state. */
+    /**
+     * Returns a program's slack, which is 1 if some state depends on the batch but no row of the next batch depends on
+     * that state.
+     */
     private static int slackOf(Step step) {
         List<Operator> operators = step.operators();
         BitSet fromBatch = dependents(operators, Operator.Batch.class::isInstance);

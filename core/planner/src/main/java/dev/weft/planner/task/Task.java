@@ -13,10 +13,13 @@ import java.util.Optional;
  */
 public record Task(
         Work work, int node, TaskPosition origin, Granularity granularity, List<View> reads, Optional<View> write) {
-    /** A smaller strip of a product would be over before a sleeping thread has woken to take the next. */
+    /**
+     * The least work in a strip of a product. A smaller one would be over before a sleeping thread has woken to take
+     * the next.
+     */
     private static final double STRIP_FLOPS_MIN = 2e7;
 
-    /** Each strip reads the whole left operand, which a narrower one would not repay. */
+    /** The narrowest strip. Each strip reads the whole left operand, which a narrower one would not repay. */
     private static final int STRIP_COLS_MIN = 256;
 
     /** The task's iteration, counted from the frame's first. */

@@ -38,7 +38,7 @@ public final class Checkpoint {
         inspector = installed;
     }
 
-    /** For a caller that knows that it may be stopped or paused. */
+    /** Stops or pauses the current thread if it should. This is for a caller that knows that doing so is safe. */
     public static void pass() {
         Thread thread = Thread.currentThread();
         if (thread.isInterrupted()) {
@@ -52,7 +52,10 @@ public final class Checkpoint {
         }
     }
 
-    /** For the calls that {@link CheckpointAgent} puts into code which is also used for other ends. */
+    /**
+     * Does as {@link #pass} does, but only where that is safe. {@link CheckpointAgent} puts these calls into code that
+     * is also used for other ends.
+     */
     public static void passIfSafe() {
         Thread thread = Thread.currentThread();
         if (thread.isInterrupted()
@@ -80,7 +83,10 @@ public final class Checkpoint {
         }
     }
 
-    /** It is safe if the engine is computing, rather than Weft's own code with a library, and nobody else depends on the outcome. */
+    /**
+     * Whether the thread may be stopped here. It may if the engine is computing, rather than Weft's own code with a
+     * library, and nobody else depends on the outcome.
+     */
     private static boolean isSafe(List<StackFrame> stack) {
         return stack.stream().noneMatch(Checkpoint::mustFinish)
                 && stack.stream()
@@ -93,8 +99,8 @@ public final class Checkpoint {
     }
 
     /**
-     * A class whose initializer fails is lost for good, other queries may be waiting for a cache's entry, and what is
-     * being closed has memory or files to give back.
+     * Whether a call must run to its end. A class whose initializer fails is lost for good, other queries may be
+     * waiting for a cache's entry, and what is being closed has memory or files to give back.
      */
     private static boolean mustFinish(StackFrame frame) {
         return frame.getMethodName().equals("<clinit>")

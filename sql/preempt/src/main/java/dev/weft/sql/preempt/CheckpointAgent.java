@@ -52,7 +52,7 @@ public final class CheckpointAgent implements ClassFileTransformer {
         }
     }
 
-    /** Returns null if the class needs none. */
+    /** Returns a class's bytes with checkpoints added, or null if the class needs none. */
     private static byte[] withCheckpoints(byte[] code, ClassDesc callee) {
         ClassModel type = FORMAT.parse(code);
         if (type.methods().stream().noneMatch(CheckpointAgent::needsCheckpoints)) {
@@ -87,7 +87,10 @@ public final class CheckpointAgent implements ClassFileTransformer {
         return false;
     }
 
-    /** Must be given a method's elements in order, since it collects their labels. */
+    /**
+     * Whether an instruction closes a loop. It must be given a method's elements in order, since it collects their
+     * labels.
+     */
     private static boolean jumpsBack(CodeElement element, Set<Label> behind) {
         if (element instanceof LabelTarget target) {
             behind.add(target.label());

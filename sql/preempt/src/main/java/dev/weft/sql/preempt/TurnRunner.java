@@ -114,7 +114,7 @@ public final class TurnRunner {
             }
         }
 
-        /** Goes on for as long as the turn does. */
+        /** Watches a turn for as long as it runs. */
         private synchronized void watch() {
             if (thread == null) {
                 return;
