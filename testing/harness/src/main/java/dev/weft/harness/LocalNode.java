@@ -132,6 +132,14 @@ public final class LocalNode {
         return entriesOfProcess("task");
     }
 
+    /** The stacks of its platform threads, with an empty line between them. */
+    public String threadDump() {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        return Command.run(jcmd, String.valueOf(pid()), "Thread.print")
+                .orThrow()
+                .out();
+    }
+
     /** How many files and sockets the process has open. */
     public long openFiles() {
         return entriesOfProcess("fd");

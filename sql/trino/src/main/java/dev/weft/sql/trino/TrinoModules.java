@@ -17,6 +17,7 @@ import dev.weft.sql.trino.admission.AbandonedQueryReaper;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AdmittingDispatcher;
 import dev.weft.sql.trino.admission.LongStatements;
+import dev.weft.sql.trino.admission.OpenTransactions;
 import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QuotaTaskExecutor;
 import dev.weft.sql.trino.admission.RequestMeter;
@@ -231,6 +232,7 @@ final class TrinoModules {
                 .in(Singleton.class);
         binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
+        binder.bind(OpenTransactions.class).in(Singleton.class);
         binder.bind(Pace.class).toInstance(new Pace(System::nanoTime));
         binder.bind(WeighPlans.class).in(Singleton.class);
         binder.bind(AbandonedQueryReaper.OfStatements.class).in(Singleton.class);

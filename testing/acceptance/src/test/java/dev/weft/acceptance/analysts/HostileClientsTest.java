@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Await;
-import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import dev.weft.harness.hostile.Attack;
 import dev.weft.harness.hostile.Siege;
 import dev.weft.harness.hostile.Target;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -174,7 +172,8 @@ final class HostileClientsTest {
                         + " SELECT sum(spin(n)) FROM numbers");
         Await.until(
                 "it is paused",
-                () -> cluster.nodes().stream().anyMatch(node -> threads(node).contains("TurnRunner$Turn.pause(")));
+                () -> cluster.nodes().stream()
+                        .anyMatch(node -> node.threadDump().contains("TurnRunner$Turn.pause(")));
         running("user = 'looper'")
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
@@ -212,7 +211,7 @@ final class HostileClientsTest {
         Await.until(
                 "a node has more endless turns than its engine has threads",
                 () -> cluster.nodes().stream()
-                        .anyMatch(node -> threads(node).split("ArrayReduceFunction.reduce").length > 3 * 4 + 1));
+                        .anyMatch(node -> node.threadDump().split("ArrayReduceFunction.reduce").length > 3 * 4 + 1));
         assertThat(admin.longValue(JOIN)).isEqualTo(10_000);
 
         admin.execute("STOP TRAINING endless");
@@ -226,7 +225,7 @@ final class HostileClientsTest {
         Await.until(
                 "no thread works for a query",
                 Duration.ofSeconds(30),
-                () -> cluster.nodes().stream().map(HostileClientsTest::threads).noneMatch(AT_WORK.asPredicate()));
+                () -> cluster.nodes().stream().map(LocalNode::threadDump).noneMatch(AT_WORK.asPredicate()));
     }
 
     @Test
@@ -276,13 +275,6 @@ final class HostileClientsTest {
                     }
                 },
                 Thread.ofVirtual()::start);
-    }
-
-    private static String threads(LocalNode node) {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        return Command.run(jcmd, String.valueOf(node.pid()), "Thread.print")
-                .orThrow()
-                .out();
     }
 
     private static double queryCpuSeconds() {

@@ -81,6 +81,13 @@ final class SharingTest {
         kill(queries("user = 'ann' AND state = 'PLANNING'").getFirst());
         kill(queries("user = 'cat'").getFirst());
         awaitQueries("ann", 4, 0);
+
+        // The two now hold every slot, and read nothing. A third user gets past them before they are abandoned.
+        assertThat(ask("dan", "SELECT count(*) FROM TABLE(sequence(start => 1, stop => 3000000))")
+                        .join())
+                .isEqualTo(3_000_000L);
+        awaitQueries("ann", 4, 0);
+        awaitQueries("bob", 4, 0);
     }
 
     @Test

@@ -67,6 +67,14 @@ final class TroubledNodesTest {
             assertThat((List<?>) sql.value("SELECT nodes FROM \"written$files\""))
                     .hasSize(2)
                     .noneMatch(id::equals);
+            // Each of these is more than the node could draft in its memory.
+            String large =
+                    "SELECT n, sha512(to_big_endian_64(n)) h FROM TABLE(sequence(start => 1, stop => 1500000)) t(n)";
+            sql.execute("CREATE TABLE large AS " + large);
+            sql.execute(
+                    "CREATE TABLE bucketed WITH (bucketed_by = ARRAY['n'], bucket_count = 3) AS SELECT * FROM large");
+            assertThat(sql.execute("UPDATE large SET n = -n")).isEqualTo(1_500_000);
+            sql.execute("ALTER TABLE large EXECUTE optimize");
             sql.execute("TRAIN MODEL m TO VERSION 20");
             assertThat(sql.longValue("SELECT attempt FROM system.jobs WHERE model = 'm'"))
                     .isOne();

@@ -26,6 +26,9 @@ public final class FairQueue {
     /** A user who waits only behind their own tickets holds nobody up, and may always have this many waiting. */
     private static final int LONE_LINE = 16;
 
+    /** The slots beside overdue tickets are shared by at least so many users, or else one more could take them all. */
+    private static final int PASSING_USERS = 8;
+
     /** The weight of each new holding time in their moving average. */
     private static final double SMOOTHING = 0.1;
 
@@ -107,7 +110,7 @@ public final class FairQueue {
     public synchronized boolean hasRoomFor(String name) {
         return waiting < lineLimit()
                 || privileged.test(name)
-                || (ticketsOf(name) < slotsEach() && canServeNow())
+                || (ticketsOf(name) < slotsEach() && canServeNow(ticketsOf(name)))
                 || greediest()
                         .filter(user -> user.tickets() > ticketsOf(name) + 1)
                         .isPresent();
@@ -171,10 +174,9 @@ public final class FairQueue {
     }
 
     private Optional<User> nextToServe() {
-        boolean free = canServeNow();
         return users.values().stream()
                 .filter(user -> !user.waiting.isEmpty() && user.running < slotsEach())
-                .filter(user -> free || privileged.test(user.name))
+                .filter(user -> canServeNow(user.running) || privileged.test(user.name))
                 .min(Comparator.<User>comparingInt(user -> user.running).thenComparingLong(user -> user.lastServed));
     }
 
@@ -198,8 +200,9 @@ public final class FairQueue {
         }
     }
 
-    private boolean canServeNow() {
-        return running.size() < limits.slots() + Math.min(overdue, limits.overdueMax())
+    private boolean canServeNow(int heldByUser) {
+        boolean mayPass = heldByUser < Math.ceilDiv(limits.overdueMax(), PASSING_USERS);
+        return running.size() < limits.slots() + (mayPass ? Math.min(overdue, limits.overdueMax()) : 0)
                 && clock.getAsLong() - lastServedNanos >= gapNanos;
     }
 

@@ -74,6 +74,19 @@ final class FairQueueTest {
     }
 
     @Test
+    void oneUserCannotTakeAllTheSlotsBesideOverdueTickets() {
+        queue = queue(new FairQueue.Limits(4, 4, 9, 9));
+        List<Ticket> slow =
+                Stream.of("ann", "ann", "bob", "bob").map(queue::join).toList();
+        now += 2 * SECOND.toNanos();
+        slow.forEach(ticket -> queue.markOverdue(ticket, SECOND));
+
+        assertThat(Stream.of("cat", "cat", "dan", "eve", "fay", "gus")
+                        .map(user -> queue.join(user).turn().isDone()))
+                .containsExactly(true, false, true, true, true, false);
+    }
+
+    @Test
     void theLineIsAsLongAsCanBeServedInFourSeconds() {
         assertThat(lineLengthWhenEachTakes(Duration.ofMillis(100))).isBetween(78L, 80L);
         assertThat(lineLengthWhenEachTakes(SECOND)).isEqualTo(8);

@@ -341,10 +341,11 @@ public final class Admission {
             abandon(statement);
         } else if (statement.query.isEmpty() && ++statement.waitingRounds == WAITING_ROUNDS_MAX) {
             stop(statement, refusal("Waited two minutes behind other " + statement.lane.description));
-        } else if (!statement.lane.isCostlierThan(Lane.LIGHT)) {
+        } else {
             boolean waitsForItsClient = statement.idleRounds >= ROUNDS_A_SECOND
                     && statement.query.filter(Admission::hasStarted).isPresent();
-            if (waitsForItsClient) {
+            // A costlier statement holds memory while it waits, so it stays counted.
+            if (waitsForItsClient && !statement.lane.isCostlierThan(Lane.LIGHT)) {
                 leaveLane(statement);
             }
             statement.ticket.ifPresent(

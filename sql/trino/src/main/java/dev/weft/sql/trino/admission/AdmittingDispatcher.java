@@ -9,6 +9,7 @@ import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.Tracer;
 import io.trino.dispatcher.DispatchExecutor;
 import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
 import io.trino.dispatcher.DispatchQueryFactory;
 import io.trino.dispatcher.FailedDispatchQueryFactory;
 import io.trino.event.QueryMonitor;
@@ -27,10 +28,12 @@ import io.trino.spi.QueryId;
 /** Trino's dispatcher, which takes a statement up only when {@link Admission} has given it a slot. */
 public final class AdmittingDispatcher extends DispatchManager {
     private final Admission admission;
+    private final OpenTransactions transactions;
 
     @Inject
     AdmittingDispatcher(
             Admission admission,
+            OpenTransactions transactions,
             QueryIdGenerator ids,
             QueryPreparer preparer,
             ResourceGroupManager<?> groups,
@@ -59,6 +62,7 @@ public final class AdmittingDispatcher extends DispatchManager {
                 executor,
                 monitor);
         this.admission = admission;
+        this.transactions = transactions;
     }
 
     @Override
@@ -66,7 +70,12 @@ public final class AdmittingDispatcher extends DispatchManager {
         SettableFuture<Void> created = SettableFuture.create();
         admission.submit(id).thenRun(() -> created.setFuture(super.createQuery(id, span, slug, context, text)));
         created.addListener(
-                () -> getQueryTracker().tryGetQuery(id).ifPresent(admission::track), MoreExecutors.directExecutor());
+                () -> getQueryTracker().tryGetQuery(id).ifPresent(this::track), MoreExecutors.directExecutor());
         return Futures.nonCancellationPropagating(created);
+    }
+
+    private void track(DispatchQuery query) {
+        admission.track(query);
+        transactions.watch(query);
     }
 }

@@ -12,10 +12,10 @@ enum Lane {
     /** Whatever else is expected to take a moment, such as a join of small tables or the scoring of a few rows. */
     LIGHT("small joins and scorings", Duration.ofSeconds(10), cores -> new FairQueue.Limits(4 + 2 * cores, 4, 4, 300)),
 
-    SCAN("scans", Duration.ZERO, _ -> new FairQueue.Limits(8, 0, 8, 100)),
+    SCAN("scans", Duration.ofSeconds(30), _ -> new FairQueue.Limits(8, 8, 8, 100)),
 
     /** A statement whose joins, groups or sorts will hold much memory. */
-    LARGE("large joins, aggregations and sorts", Duration.ZERO, _ -> new FairQueue.Limits(2, 0, 8, 100));
+    LARGE("large joins, aggregations and sorts", Duration.ofMinutes(2), _ -> new FairQueue.Limits(2, 2, 8, 100));
 
     /** What users are told that they wait behind. */
     final String description;

@@ -16,7 +16,6 @@ import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.StartTransaction;
-import io.trino.transaction.TransactionManager;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -30,9 +29,6 @@ public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long SHORT_BYTES = 512 << 10;
 
-    /** The most open transactions. One outlives its statements, and so escapes their limits. Each statement has one. */
-    private static final int TRANSACTIONS_MAX = 2000;
-
     private static final long PATIENCE_NANOS = MINUTES.toNanos(1);
     private static final long RECHECK_MILLIS = 50;
 
@@ -42,13 +38,13 @@ public final class LongStatements extends QueryPreparer {
     private final StatementMemory memory;
     private final Map<QueryId, Share> shares = new HashMap<>();
     private final Admission admission;
-    private final TransactionManager transactions;
+    private final OpenTransactions transactions;
 
     @Inject
     LongStatements(
             SqlParser parser,
             Admission admission,
-            TransactionManager transactions,
+            OpenTransactions transactions,
             Provider<DispatchManager> dispatcher,
             StatementMemory memory) {
         super(parser);
@@ -68,11 +64,8 @@ public final class LongStatements extends QueryPreparer {
         long toParse = StatementSize.ofText(text);
         reserve(session.getQueryId(), toParse);
         PreparedQuery prepared = Cancellation.during(check, () -> super.prepareQuery(session, text));
-        if (prepared.getStatement() instanceof StartTransaction
-                && transactions.getAllTransactionInfos().size() >= TRANSACTIONS_MAX) {
-            throw new TrinoException(
-                    QUERY_QUEUE_FULL,
-                    "Too many transactions are open; nothing was changed, and the statement can be retried");
+        if (prepared.getStatement() instanceof StartTransaction) {
+            transactions.requireRoom(session.getUser());
         }
         long toPlan = StatementSize.ofTree(prepared.getStatement());
         if (toPlan > toParse) {

@@ -1,6 +1,8 @@
 package dev.weft.sql.trino.nodes;
 
+import com.google.common.collect.Sets;
 import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
 import io.airlift.slice.XxHash64;
 import io.trino.Session;
 import io.trino.execution.RemoteTask;
@@ -24,12 +26,18 @@ import java.util.stream.Collectors;
  * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
  *
  * @param narrow whether all that follows the scans is so little that the gateway does it
+ * @param avoided the gateway, if its disk is full or failing. Trino cannot do without it, but it should not write or spill
  */
-public record WarmNodeSelector(NodeSelector uniform, boolean narrow) implements NodeSelector {
+public record WarmNodeSelector(NodeSelector uniform, boolean narrow, Set<InternalNode> avoided)
+        implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
     public record Factory(
-            UniformNodeSelectorFactory uniform, SmallStatements small, NodeWarmup warmup, InternalNode gateway)
+            UniformNodeSelectorFactory uniform,
+            SmallStatements small,
+            NodeWarmup warmup,
+            InternalNode gateway,
+            ClusterNode cluster)
             implements NodeSelectorFactory {
         @Inject
         public Factory {}
@@ -38,16 +46,20 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow) implements 
         public NodeSelector createNodeSelector(Session session) {
             Optional<InternalNode> only =
                     small.contains(session.getQueryId()) ? Optional.of(gateway) : warmup.nodeFor(session.getUser());
-            return only.isPresent()
-                    ? new SingleNodeView(only.get(), gateway)
-                    : new WarmNodeSelector(uniform.createNodeSelector(session), small.isNarrow(session.getQueryId()));
+            if (only.isPresent()) {
+                return new SingleNodeView(only.get(), gateway);
+            }
+            NodeSelector all = uniform.createNodeSelector(session);
+            boolean avoid = cluster.diskTrouble().isPresent()
+                    && !all.allNodes().stream().allMatch(gateway::equals);
+            return new WarmNodeSelector(all, small.isNarrow(session.getQueryId()), avoid ? Set.of(gateway) : Set.of());
         }
     }
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit) {
         InternalNode gateway = selectCurrentNode();
-        if (limit == 1 || narrow) {
+        if ((limit == 1 || narrow) && avoided.isEmpty()) {
             return List.of(gateway);
         }
         // Each gateway ranks the workers differently, and so has its own favourites.
@@ -61,7 +73,7 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow) implements 
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit, Set<InternalNode> excluded) {
-        return uniform.selectRandomNodes(limit, excluded);
+        return uniform.selectRandomNodes(limit, Sets.union(excluded, avoided));
     }
 
     @Override
@@ -71,7 +83,11 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow) implements 
 
     @Override
     public List<InternalNode> allNodes() {
-        return uniform.allNodes();
+        return avoided.isEmpty()
+                ? uniform.allNodes()
+                : uniform.allNodes().stream()
+                        .filter(node -> !avoided.contains(node))
+                        .toList();
     }
 
     @Override

@@ -1,0 +1,57 @@
+package dev.weft.sql.trino.admission;
+
+import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
+
+import com.google.inject.Inject;
+import dev.weft.sql.tables.accounts.Accounts;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.execution.QueryState;
+import io.trino.spi.TrinoException;
+import io.trino.spi.resourcegroups.QueryType;
+import io.trino.transaction.TransactionId;
+import io.trino.transaction.TransactionManager;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Limits the transactions that clients have started. One outlives its statements, and so escapes their limits. */
+public final class OpenTransactions {
+    private static final int OPEN_MAX = 2000;
+    private static final int OPEN_EACH_MAX = 100;
+
+    private final TransactionManager transactions;
+    private final Map<TransactionId, String> users = new HashMap<>();
+
+    @Inject
+    OpenTransactions(TransactionManager transactions) {
+        this.transactions = transactions;
+    }
+
+    /** Trino does not know whose a transaction is, so this learns it from the statement that starts one. */
+    void watch(DispatchQuery query) {
+        query.addStateChangeListener(state -> {
+            if (state == QueryState.FINISHED
+                    && query.getBasicQueryInfo().getQueryType().equals(Optional.of(QueryType.DATA_DEFINITION))) {
+                query.getFullQueryInfo()
+                        .getStartedTransactionId()
+                        .ifPresent(id -> add(id, query.getSession().getUser()));
+            }
+        });
+    }
+
+    /** Throws unless the user may start another. Those that are being started at the same time are not yet counted. */
+    synchronized void requireRoom(String user) {
+        users.keySet().removeIf(id -> !transactions.transactionExists(id));
+        if (Collections.frequency(users.values(), user) >= OPEN_EACH_MAX
+                || (users.size() >= OPEN_MAX && !user.equals(Accounts.ADMIN))) {
+            throw new TrinoException(
+                    QUERY_QUEUE_FULL,
+                    "Too many transactions are open, of yours or in all; nothing was changed, and the statement can be retried");
+        }
+    }
+
+    private synchronized void add(TransactionId id, String user) {
+        users.put(id, user);
+    }
+}
