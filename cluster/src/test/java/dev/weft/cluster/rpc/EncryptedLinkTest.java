@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.sun.management.ThreadMXBean;
 import io.airlift.security.pem.PemReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -17,8 +19,11 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.Security;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -95,30 +100,70 @@ final class EncryptedLinkTest {
     /** Each link has keys of its own, so one recording cannot be damaged again and again as the fuzzers do. */
     @Test
     void damageAnywhereInAStreamOpensOnlyWhatWasSentBeforeIt() throws Exception {
-        List<String> texts = List.of("what one ", "node tells ", "another");
+        int length = checkOpeningOf(UnaryOperator.identity());
         var random = new Random(4);
-        for (int place = 0, length = 1; place < length; place++) {
-            for (boolean cutShort : List.of(false, true)) {
-                var link = new EncryptedLinkTest();
-                try {
-                    link.connect(SENDER, "sender");
-                    link.tap.seen.reset();
-                    link.tap.tampering = _ -> new byte[0];
-                    for (String text : texts) {
-                        link.send(text);
-                    }
-                    byte[] wire = link.tap.seen.toByteArray();
-                    length = wire.length;
-                    wire[place] ^= (byte) random.nextInt(1, 256);
-                    link.near.socket().getOutputStream().write(wire, 0, cutShort ? place : length);
-                    link.near.shutdownOutput();
+        for (int each = 0; each < length; each++) {
+            int place = each;
+            int flips = random.nextInt(1, 256);
+            checkOpeningOf(wire -> splice(wire, place, 1, (byte) (wire[place] ^ flips)));
+            checkOpeningOf(wire -> splice(wire, place, length));
+            checkOpeningOf(wire -> splice(wire, place, 1));
+            checkOpeningOf(wire -> splice(wire, place, 0, (byte) flips));
+            checkOpeningOf(wire -> splice(wire, place, 2, (byte) 0, (byte) 0));
+            checkOpeningOf(wire -> splice(wire, place, 2, (byte) -1, (byte) -1));
+            checkOpeningOf(wire -> splice(wire, place, 0, wire));
+        }
+    }
 
-                    assertThat(String.join("", texts)).as("byte %d", place).startsWith(link.receiveUntilRefused());
-                } finally {
-                    link.close();
+    /**
+     * Sends three records over a new link, and returns their length. Exactly those must open that lie before the damage,
+     * with no failure but a refusal, and with as little memory as the fuzzers allow.
+     */
+    private static int checkOpeningOf(UnaryOperator<byte[]> damage) throws Exception {
+        var link = new EncryptedLinkTest();
+        try {
+            link.connect(SENDER, "sender");
+            link.tap.seen.reset();
+            link.tap.tampering = _ -> new byte[0];
+            var textByEnd = new TreeMap<>(Map.of(0, ""));
+            for (String text : List.of("what one ", "node tells ", "another")) {
+                link.send(text);
+                textByEnd.put(link.tap.seen.size(), textByEnd.lastEntry().getValue() + text);
+            }
+            byte[] sound = link.tap.seen.toByteArray();
+            byte[] damaged = damage.apply(sound.clone());
+            link.near.socket().getOutputStream().write(damaged);
+            link.near.shutdownOutput();
+
+            var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            String opened = link.receiveUntilRefused();
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
+            String beforeDamage =
+                    textByEnd.floorEntry(commonLength(sound, damaged)).getValue();
+            // TLS 1.3 lets a receiver ignore the two bytes in each record's header that once gave the version.
+            for (int start : textByEnd.headMap(sound.length).keySet()) {
+                for (int at = start + 1; at <= start + 2 && at < damaged.length; at++) {
+                    damaged[at] = sound[at];
                 }
             }
+            assertThat(opened)
+                    .isIn(
+                            beforeDamage,
+                            textByEnd.floorEntry(commonLength(sound, damaged)).getValue());
+            return sound.length;
+        } finally {
+            link.close();
         }
+    }
+
+    private static int commonLength(byte[] one, byte[] other) {
+        return Arrays.equals(one, other) ? one.length : Arrays.mismatch(one, other);
+    }
+
+    private static byte[] splice(byte[] bytes, int place, int removed, byte... inserted) {
+        int rest = Math.min(bytes.length, place + removed);
+        return Bytes.concat(Arrays.copyOf(bytes, place), inserted, Arrays.copyOfRange(bytes, rest, bytes.length));
     }
 
     @Test
