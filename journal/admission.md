@@ -24,6 +24,7 @@ bytes and a refusal costs one HTTP request. Trino's protocol allows that, since 
 - **The text chooses the first lane.** To know a lookup by its plan, we would have to plan every join of a flood first. A wrong guess is corrected after planning.
 - **A slot is held from parsing to the last row.** So one number bounds planning, tasks and threads together.
 - **A line is as long as can be served in four seconds,** by Little's law from recent holding times. A fixed length is either too short for a burst on large machines, or takes minutes to drain on small ones.
+- **A slow statement lets others start beside it,** in the costly lanes too. Until it did, two users who read slowly could hold every slot for scans. We go by time and not by how the client reads, since an endless scan holds a slot just as well.
 - **When something is short, the greediest loses it.** The same `FairQueue` orders statements, password hashes and long plannings, and `SlowClients` applies the rule to connections.
 
 **A turn that overruns loses its thread.** Java cannot stop a thread, and Trino's compiled expressions never look at an interrupt. So its loops now pass [checkpoints](stopping-queries.md).

@@ -36,5 +36,8 @@ six times each encrypted, and three times in the clear. The old is adcab20e, and
 We expected TLS to be slower for each byte, and it is not: it moves four records in a system call, where ours moved one. The price is in opening links, and
 half a second to a second and a half at each start for making the keys. A gateway that 400 nodes call at once spends about 1.5 s on them. We have not tried that on real machines.
 
+`EncryptedLinkTest` damages a stream in seven ways at each byte, each time on a new link. That is 650 cases where the fuzzer of our own records had 100,000, but each must open exactly the records before the damage.
+It showed that the JDK ignores the two bytes of a record's header that once gave the version, as TLS 1.3 allows.
+
 The JDK changes keys every 137 GB and expects the receiver to answer, even on a link that only carries blocks one way. So a reader must be able to write.
 `EncryptedLinkTest` lowers that limit to a megabyte.

@@ -17,6 +17,9 @@ failures instead: a job banned the node that could not save, tried it again afte
 With `weft faults --seed 1 --nodes 5 --storms 0 --kinds full-disk-leader,failing-disk-leader` at adcab20e, on a busy machine, the longest wait for a commit was 3.5 s, after each of two full disks, and 3.5 s at worst after three halted ones.
 The same fault breaks `RECOVERS` on the nodes of 834be45: nothing was committed for 185 s, until the disk was emptied.
 
+A gateway cannot leave itself out of Trino's list of nodes, so a large write through it still failed, when its own share outgrew the memory for drafts. `WarmNodeSelector` now gives it no stage that another node can run.
+That showed that the others still sent it copies until one was refused, so gateways now pass it over for those too.
+
 Stuck threads move no lead. A new leader costs every job an attempt, and a client must not be able to cause that. We count threads that one split has held for ten seconds, rather than send
 a test query: under a heavy load a test query would be late too, and the node would be taken out just when it is needed. Since [admission](admission.md), a client's expression
 cannot hold those threads. A read that hangs still can, and so can an endless expression in a model's source.

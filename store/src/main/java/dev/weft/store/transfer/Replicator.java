@@ -4,6 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -72,6 +73,14 @@ public final class Replicator {
             this.draftCopy = draftCopy;
             this.sealed = sealed;
             this.placement = placement;
+            // Only a gateway hears of others' disks. Like suspects, they are tried all the same if no other node will
+            // do.
+            cluster.membership().members().stream()
+                    .map(Member::id)
+                    .filter(id -> NodeTrouble.Part.DISK
+                            .troubleOf(cluster.membership(), id)
+                            .isPresent())
+                    .forEach(avoided::add);
             if (!draftCopy.isOnDisk()) {
                 avoided.add(cluster.self().id());
                 full.add(cluster.self().id());

@@ -26,8 +26,11 @@ public final class TurnRunner {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long OVERRUN_CPU_NANOS = MILLISECONDS.toNanos(150);
 
-    /** A turn that runs on for this long after it was asked to pause is taken to be in one of the {@link HotLoops}. */
-    private static final long HEEDLESS_CPU_NANOS = MILLISECONDS.toNanos(500);
+    /**
+     * A turn that runs on for this long after it was asked to pause is taken to be in one of the {@link HotLoops}. An ordinary
+     * sort or join may well do so for a second, so less counts only if its query has ended.
+     */
+    private static final long HEEDLESS_CPU_NANOS = SECONDS.toNanos(3);
 
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(50);
     private static final Executor SLICE_END =
@@ -120,7 +123,8 @@ public final class TurnRunner {
                 return;
             }
             if (thread.pause != null
-                    && THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos > HEEDLESS_CPU_NANOS) {
+                    && THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos
+                            > (thread.isInterrupted() ? OVERRUN_CPU_NANOS : HEEDLESS_CPU_NANOS)) {
                 HotLoops.switchOn();
             }
             SLICE_END.execute(this::watch);
