@@ -203,7 +203,7 @@ final class StoreProcess extends SimulatedProcess {
 
         @Override
         public Optional<NodeReport> lastReport(String id) {
-            throw new UnsupportedOperationException();
+            return Optional.empty();
         }
 
         @Override
