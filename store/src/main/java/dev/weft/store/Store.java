@@ -2,6 +2,7 @@ package dev.weft.store;
 
 import dev.weft.cluster.membership.Member;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,12 @@ import java.util.Map;
  * }</pre>
  */
 public interface Store extends AutoCloseable {
+    /**
+     * How long a cache should keep what it has read from a file, once nobody asks for it. Most files are soon replaced, so a
+     * cache that went by size alone would spend hours filling with those that are gone.
+     */
+    Duration CACHED_WHEN_IDLE = Duration.ofMinutes(10);
+
     /**
      * The unit in which files are read. Each unit has one checksum, so a read costs as much as reading all the units
      * that it touches.

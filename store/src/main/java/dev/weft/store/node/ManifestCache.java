@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.store.Store;
 import dev.weft.store.transfer.FileRefs;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ManifestCache {
     private final Function<FileRef, byte[]> reader;
     private final Cache<FileRef, Manifest> cache = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
+            .expireAfterAccess(Store.CACHED_WHEN_IDLE)
             .maximumWeight(CACHE_BYTES)
             .weigher((FileRef _, Manifest manifest) -> manifest.payload().length
                     + HEAP_BYTES_PER_CHILD * (manifest.children().size() + 2))

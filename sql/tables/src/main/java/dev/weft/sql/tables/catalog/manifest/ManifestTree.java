@@ -22,6 +22,7 @@ public final class ManifestTree {
     public ManifestTree(Store store, long cacheBytes) {
         this.store = store;
         this.cache = CacheBuilder.newBuilder()
+                .expireAfterAccess(Store.CACHED_WHEN_IDLE)
                 .maximumWeight(cacheBytes)
                 .<FileRef, ManifestNode>weigher((_, node) -> node.heapBytes())
                 .build();

@@ -23,6 +23,7 @@ final class SmallFiles implements DataFileReader.Bytes {
     SmallFiles(Store store, long capacityBytes) {
         this.store = store;
         this.cache = CacheBuilder.newBuilder()
+                .expireAfterAccess(Store.CACHED_WHEN_IDLE)
                 .maximumWeight(capacityBytes)
                 .weigher((FileRef _, byte[] bytes) -> bytes.length)
                 .build(CacheLoader.from(this::fetch));
