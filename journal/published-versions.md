@@ -48,7 +48,7 @@ three local nodes of two threads (a5b26d9a, load 83 to 100, run in turn):
 | A sample of 8,192 rows, drawn once | 15.9, 13.9, 13.9 |
 | A scan for each check (`holdout_rows = 0`) | 34.8, 36.6, 32.5 |
 
-So the sample cost this short job 9 to 16%, and not the 3% that its arithmetic comes to. That includes the one scan to draw it, which a longer job would spread thinner. We have not measured a large job.
+So the sample cost this short job 9 to 16%, and not the 3% that its arithmetic comes to. That includes the one scan to draw it, which a longer job would spread thinner. A large job [turned out to pay more](scoring.md#what-a-large-models-held-out-rows-cost).
 
 ## Defaults
 
@@ -64,6 +64,16 @@ We did not clamp a date's place on the time line to the range that was seen. The
 
 `TRANSFORM` could have been a rewrite of the statement that scores. But Trino does not rewrite the bodies of views, and a view is how production scores. So the scoring functions
 compile the expressions themselves, with Trino's own analyser and compiler, on whichever node has the rows.
+
+## Rows from CREATE MODEL, and JDBC
+
+Trino's JDBC driver takes a statement for a query or for an update by the gateway's answer, and `executeQuery` and `executeUpdate` each refuse the other kind. The request does not say which was called, so no
+answer suits both. Answering every JDBC client with an update would hide the warnings from the SQL editors that most need them. The rows are therefore the default, and a connection can ask for updates in its URL.
+
+## Lost versions and backups
+
+Keeping each job's last version made a lost one fail every backup for a week. Dropping it from the catalog would be final, though its disk may yet come back, and the next backup would then delete
+what may be its last copy. So a backup keeps such a version if the earlier backup has it, and otherwise leaves it out and says so. The latest version and tagged ones still fail the backup, since somebody relies on them.
 
 ## What failed
 

@@ -26,6 +26,24 @@ evicting the least recently used, so a panel in recent use is never evicted and 
 Every activation returns to the scoring node between tiles. Passing sums from holder to holder would halve the traffic,
 but would need a protocol where this needs one call with a fallback. It has not been measured at the target's size.
 
+## What a large model's held-out rows cost
+
+On `rack`, judging a job's result took two to three minutes. We had priced a scored row at a third of a trained one, which is true of the arithmetic alone. By our count, a row
+also sent 0.9 MB, where training in float32 sends 0.6 MB, and a byte costs those machines 12 ns. We changed four things together, and judging went from 113 s to 55 s, with the same loss
+([the runs](../docs/real-machines.md#what-a-holdout-and-the-third-copy-cost)). We did not measure them one by one.
+
+| Before | Now |
+|---|---|
+| Each tile went to one of its two holders by a hash. With one or two large tiles to a node, some nodes got twice their share, which set the pace and overflowed their caches | `EvenShares` gives each holder one file |
+| Activations and sums travelled as plain floats | They use training's [lossless code](wire-format.md), which halves the bytes or better for activations |
+| A file of 1,024 rows was scored by any of its holders, so the last node finished long after the first | Files of 512 rows are dealt out in turn to all nodes |
+| Every node kept a whole sample of its own, and read those rows' vectors, before the lowest ranks were known | A scan looks only among the ranks that should hold twice the sample. If the source has shrunk, a second scan looks among all |
+
+A scored row still costs as much as one trained in mixed precision, since partial sums return to the scoring node and hardly compress. So the default sample went from eight batches to three. That is less
+work, and no gain in speed. Running the forward pass in the executor, on the weights that it has in memory, should reach the third that we first assumed; it is not built.
+
+The same runs showed a healthy job as stalled while it was judged. A standstill was declared after 20 s without a moving query, and scoring is no query.
+
 ## Keeping to the quota
 
 The quota of CPU was charged after each page, and forgives debt beyond two seconds. But a page can have 131,072 rows, which is minutes of

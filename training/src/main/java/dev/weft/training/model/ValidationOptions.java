@@ -29,7 +29,13 @@ public record ValidationOptions(
     private static final int ROWS_MAX = 500_000;
     private static final int DEFAULT_ROWS_MIN = 4096;
     private static final int DEFAULT_ROWS_MAX = 100_000;
-    private static final int DEFAULT_BATCHES = 8;
+
+    /**
+     * A model that is scored where it is stored can cost as much for each row as its training does. So many batches at the
+     * shortest default interval are then 3%.
+     */
+    private static final int DEFAULT_BATCHES = 3;
+
     private static final int INTERVAL_STEP = 100;
     /** Scoring a row takes a third of the arithmetic of training on it, so at this ratio the checks cost under 3%. */
     private static final int TRAINED_PER_SCORED = 12;

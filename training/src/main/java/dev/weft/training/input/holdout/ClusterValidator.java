@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Draws held-out rows into files of the store, and deals the files out to the nodes to be scored. */
@@ -62,6 +64,10 @@ public final class ClusterValidator implements Validator {
 
     private static final int FILES_AT_ONCE = 512;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
+
+    /** Nodes say nothing until a file is done, and a large model's files all take about as long. Until then, that counts as progress. */
+    private static final Duration USUAL_SILENCE_MAX = Duration.ofMinutes(2);
+
     private static final Endpoint<Scoring, Total> SCORE = new Endpoint<>("holdout.score", Scoring.class, Total.class);
 
     /** The payload of the manifest that lists the files of {@link StoredRows}. */
@@ -145,19 +151,10 @@ public final class ClusterValidator implements Validator {
         Contents contents = Json.read(manifest.payload(), Contents.class);
         UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
         var subject = new Scorers.Subject(model, version);
-        List<Total> totals = new CopyOnWriteArrayList<>();
         Stopwatch took = Stopwatch.createStarted();
-        // A file is small beside the work of scoring it, so an even deal matters more than who holds it.
-        Iterator<Member> dealt = Iterators.cycle(
-                node.membership().alive().stream().filter(Member::computes).toList());
-        for (List<FileRef> files : Lists.partition(manifest.children(), FILES_AT_ONCE)) {
-            List<Runnable> calls = new ArrayList<>();
-            for (FileRef file : files) {
-                Optional<Member> scorer = Optional.ofNullable(Iterators.getNext(dealt, null));
-                calls.add(() -> totals.add(scoreOn(scorer, new Scoring(subject, contents.columns, file))));
-            }
-            FanOut.run(calls, Runnable::run);
-        }
+        List<Total> totals = scoreAll(manifest.children().stream()
+                .map(file -> new Scoring(subject, contents.columns, file))
+                .toList());
         LOG.info("Version %d of model '%s' scored its held-out rows in %s", version.number(), model.name(), took);
         ExactSum losses = new ExactSum();
         ExactSum weights = new ExactSum();
@@ -169,6 +166,30 @@ public final class ClusterValidator implements Validator {
             throw new FeedException("Every held-out row has a sample_weight of 0, so there is no held-out loss");
         }
         return (float) (losses.value() / weights.value());
+    }
+
+    /** A file is small beside the work of scoring it, so an even deal matters more than who holds it. */
+    private List<Total> scoreAll(List<Scoring> scorings) {
+        Iterator<Member> dealt = Iterators.cycle(
+                node.membership().alive().stream().filter(Member::computes).toList());
+        List<Total> totals = new CopyOnWriteArrayList<>();
+        AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
+        try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
+                Math.min(node.clock().nanos(), lastAnswer.get() + USUAL_SILENCE_MAX.toNanos()),
+                "the nodes that score the held-out rows"))) {
+            for (List<Scoring> some : Lists.partition(scorings, FILES_AT_ONCE)) {
+                List<Runnable> calls = new ArrayList<>();
+                for (Scoring scoring : some) {
+                    Optional<Member> scorer = Optional.ofNullable(Iterators.getNext(dealt, null));
+                    calls.add(() -> {
+                        totals.add(scoreOn(scorer, scoring));
+                        lastAnswer.set(node.clock().nanos());
+                    });
+                }
+                FanOut.run(calls, Runnable::run);
+            }
+        }
+        return totals;
     }
 
     /** The file's holders stand in for a node that cannot be reached. */

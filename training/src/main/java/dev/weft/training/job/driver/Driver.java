@@ -95,6 +95,7 @@ final class Driver implements AutoCloseable {
     private volatile boolean sampledEarly;
     private volatile boolean stopRequested;
     private volatile Optional<String> endingSetback = Optional.empty();
+    private volatile long endingSetbackAt;
     private volatile boolean closed;
 
     Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
@@ -169,8 +170,12 @@ final class Driver implements AutoCloseable {
         activityWatch.observe(statusOfAttempts());
     }
 
+    /** A large model is judged for minutes, so a setback is not shown once the next try has been going for a while. */
     private synchronized JobStatus statusOfAttempts() {
-        return endingSetback.map(JobStatus::stalled).orElseGet(() -> jobStateMachine.status(now()));
+        return endingSetback
+                .filter(_ -> now() - endingSetbackAt < ActivityWatch.STANDSTILL_MAX.toMillis())
+                .map(JobStatus::stalled)
+                .orElseGet(() -> jobStateMachine.status(now()));
     }
 
     List<NodeProfile> profiles() {
@@ -382,7 +387,7 @@ final class Driver implements AutoCloseable {
             try {
                 JobFinisher.Outcome outcome = now() - patience.toMillis() > failingSince
                         ? finisher.finishUnjudged(run, error)
-                        : finisher.finish(run, error);
+                        : activityWatch.during(() -> finisher.finish(run, error));
                 if (outcome != JobFinisher.Outcome.OVERTAKEN) {
                     // If the job is still active, it gets a new driver once this one is closed.
                     return;
@@ -394,6 +399,7 @@ final class Driver implements AutoCloseable {
                 if (!closed && !setback.equals(endingSetback)) {
                     LOG.warn("Job %d cannot end yet: %s", job.id(), e);
                 }
+                endingSetbackAt = now();
                 endingSetback = setback;
                 // Time without a catalog does not count: the job could not have ended in it either way.
                 failingSince = e instanceof CatalogUnavailable ? Long.MAX_VALUE : Math.min(failingSince, now());
