@@ -89,4 +89,17 @@ killed and restarted every three minutes. None of the 10,098 statements failed, 
 | Open files, gateways | 375 to 385 | 370 to 376 |
 
 Resident memory crept up by about 1 MB a minute, and an hour cannot tell whether that stops. What the run did show was that bans were never forgotten:
-after its seventh death the worker was barred for 21 minutes. They now lapse after half an hour without a fault. No job has yet run for a whole night.
+after its seventh death the worker was barred for 21 minutes. They now lapse after half an hour without a fault.
+
+## A long night
+
+[`weft bench night`](../docs/benchmarks.md#a-long-night) makes such a run repeatable. During its first run (8a771ee) we took the JVM's own account of two gateways' memory every five minutes, and counted one's live objects twice, 37 minutes apart.
+The creep has three parts, and each has a bound.
+
+| Part | What we saw | Its bound |
+|---|---|---|
+| Compiled code and classes | They grew by 0.8 MB a minute for the first half hour, and then stayed at about 300 MB | The compiler runs out of lukewarm code |
+| Live objects | From 130 to 152 MB, or 0.6 MB a minute. Nearly all that we could name was in caches: manifests that appends had replaced, vectors, compiled expressions, and the catalog's outcomes | Each cache's size. Those of files would have taken hours to fill with dead ones, so they now forget what has been idle for ten minutes |
+| The heap's size | It moved between 617 and 893 MB, up and down. The serial collector lets the old generation grow with garbage before it collects, and then gives back only some | The heap's limit, a third of the node's memory |
+
+The last part is ten times what the benchmark allows in an hour, so its verdict on resident memory depends on where the collector happens to be. We left the limit as it was set beforehand.
