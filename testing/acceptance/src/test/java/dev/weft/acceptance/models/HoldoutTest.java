@@ -80,7 +80,8 @@ final class HoldoutTest {
         assertThat(sql.rows(
                         "SELECT version, best_version, stopped_early, restored_from FROM whole.versions ORDER BY 1"))
                 .containsExactly(Arrays.asList(best, best, false, null), List.of(restored, best, true, best));
-        assertThat(sql.rows("SELECT stopped_early, restored_from FROM system.jobs WHERE model = 'whole'"))
+        assertThat(sql.rows(
+                        "SELECT stopped_early, restored_from FROM system.jobs WHERE job_id = " + whole.get("job_id")))
                 .containsExactly(List.of(true, best));
 
         sql.execute("TRAIN MODEL divided TO VERSION %d WITH (nodes = 3)".formatted(last - 50));
