@@ -3,8 +3,9 @@ package dev.weft.bench.simulation;
 import dev.weft.bench.workload.Workload;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
-import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
+import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
@@ -50,6 +51,12 @@ public final class Simulate implements Runnable {
 
     @CommandLine.Option(names = "--residual", description = "Blocks of two layers, with layer normalisation.")
     boolean residual;
+
+    @CommandLine.Option(names = "--normalization", description = "One of ${COMPLETION-CANDIDATES}, if not the network's usual.")
+    NetworkDesign.Normalization normalization;
+
+    @CommandLine.Option(names = "--clip", description = "Clip the gradients by their common norm.")
+    boolean clips;
 
     @CommandLine.Option(
             names = "--provisional",
@@ -97,10 +104,7 @@ public final class Simulate implements Runnable {
 
     SimulatedJob.Outcome simulate() {
         Machine machine = new Machine(1e9 * gigaflops, cores, cores * Workload.TRAINING_BYTES_PER_CORE);
-        Program program = precision.applyTo(workload.program(
-                hidden(),
-                residual ? Workload.RESIDUAL : NetworkDesign.PLAIN,
-                provisional ? ProgramCompiler.PLAIN_DESCENT.withProvisionalUpdate() : ProgramCompiler.PLAIN_DESCENT));
+        Program program = precision.applyTo(workload.program(hidden(), design(), optimization()));
         return new SimulatedJob(
                         program,
                         Geometry.parse(geometry),
@@ -111,6 +115,17 @@ public final class Simulate implements Runnable {
                         !fixedShares,
                         seed)
                 .run(iterations);
+    }
+
+    private NetworkDesign design() {
+        NetworkDesign usual = residual ? Workload.RESIDUAL : NetworkDesign.PLAIN;
+        return normalization == null
+                ? usual
+                : new NetworkDesign(usual.blockLayers(), normalization, usual.initialWeights(), usual.quantile());
+    }
+
+    private Optimization optimization() {
+        return new Optimization(Optimizer.SGD, 0, clips ? 1 : 0, Optimization.RateSchedule.CONSTANT, provisional);
     }
 
     private int workers() {
