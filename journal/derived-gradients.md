@@ -47,10 +47,10 @@ infinity into a row of NaNs. Instead there is one new operator, `Operator.Column
 
 ## What residual blocks cost
 
-These are the planner's estimates, not measurements: `rack`'s 11 hidden layers on 25 one-core workers, with SGD and batches of 8,192. Speed is a share of the plain
+This section has our first two rounds of work, and [the next](#making-the-stream-cheaper) has the present figures. These are the planner's estimates, not measurements: `rack`'s 11 hidden layers on 25 one-core workers, with SGD and batches of 8,192. Speed is a share of the plain
 network's, which moves 4.9 GB an iteration. A machine of 4 GB has a budget of 1.5 GB.
 
-| | Our first attempt, at 1.6 GB | Now, at 1.5 GB | Now, at 3 GB | GB moved, first and now |
+| | Our first attempt, at 1.6 GB | The second, at 1.5 GB | At 3 GB | GB moved, first and second |
 |---|--:|--:|--:|--:|
 | Plain, with clipping | 100% | 100% | 100% | 5.1, 4.9 |
 | Plain, with `layer` normalisation of every layer | 57% | 87% | 89% | 12.2, 4.6 |
@@ -72,7 +72,7 @@ while everything else shrinks.
    as a running job's are. On 400 nodes the busiest node's bytes fell from 1.55 times the mean to 1.42 (1.46 on 1,000 nodes), and the speed rose from 72% to 79%. In mixed precision it is 1.74 times (1.82).
 
 Neither changed a golden plan. The stream is also why a block has two layers by default. Spreading it over all nodes of a block would add two transfers and remove the hot
-spot. We have not tried that. Clipping costs under 2% even on 400 nodes: the squares are summed where the gradients lie, and one number travels.
+spot. We have not tried that.
 
 Planning takes longer too. In new JVMs on a machine with a load near 70, three runs each, 30 iterations took the following seconds. The first release's plain network takes about 1.5 s
 on an idle machine, so the residual one may miss the target of 2 s on 1,000 nodes. Since these runs, a large plan's borders are shifted once instead of up to three times. `./weft bench plan` measures all but the first row.
@@ -83,6 +83,40 @@ on an idle machine, so the residual one may miss the target of 2 s on 1,000 node
 | Plain, derived | 3.3, 3.0, 3.7 | 4.8, 4.5, 2.8 |
 | Residual | 3.9, 3.6, 3.5 | 7.1, 5.4, 4.8 |
 | Residual, mixed | 4.0, 3.3, 4.1 | 4.4, 4.7, 4.8 |
+
+## Making the stream cheaper
+
+In mixed precision the nodes that carry the stream moved 1.74 times the mean node's bytes. And on `rack` they did not fit in memory without a row window, which forbids shifting any
+border, so they set the pace. Three changes helped.
+
+- Mixed precision now also rounds a wide value that passes products by to be added to their result, and a wide one that is gated. Those are the stream and the errors that return to it. The plain network's bits did not change.
+- Sums of rows, such as the gradients of gains and biases, used to be put off like any gradient. They take no time, but up to three matrices of the whole batch waited for them. Now they are made at once.
+- The plan kept room for the whole batch of a stream that has been received. It waits for two layers only, and now counts as backlog. On eight local nodes, none held more than 77% of its planned memory.
+
+| Mixed precision | Before | After |
+|---|--:|--:|
+| The busiest node's bytes over the mean's, on 400 and 1,000 nodes | 1.74, 1.82 | 1.41, 1.40 |
+| Bytes over the plain network's, on 25 and 400 nodes, with one chain in both | 1.68, 1.18 | 1.45, 1.11 |
+| Simulated seconds an iteration on `rack`, three seeds, where the plain network took 7.78, 8.05 and 7.83 | 10.06, 10.14, 10.06 | 9.21, 9.48, 9.60 |
+
+On 100 nodes the busiest still moves 1.55 times the mean. This is what each part costs on `rack`, by `weft bench simulate rack --precision mixed --gigaflops 150` with three seeds:
+
+| Network | Seconds an iteration | Share of the plain one's speed |
+|---|--:|--:|
+| Plain | 7.65, 7.67, 7.63 | 100% |
+| Plain, with clipping | 8.12, 8.31, 8.33 | 93% |
+| Plain, with `layer` normalisation of every layer | 8.45, 8.51, 8.98 | 88% |
+| Blocks of two, no normalisation | 8.52, 8.56, 8.82 | 89% |
+| Blocks of two, `rms` | 8.73, 8.93, 9.35 | 85% |
+| Blocks of two, `layer` | 8.98, 9.15, 9.38 | 83% |
+
+The target for the last row is 85%. For the code before these changes the simulator said 78%, where one pair of [real runs](../docs/real-machines.md) gave 85% and 87%.
+
+**We were wrong about clipping,** which the planner prices at under 2%, since only one number travels. But no weight can change until every node has finished its gradient, so the slowest node no longer
+does that behind the next iteration's first rows. On 100 nodes it costs about 3%. Normalisation costs more than its bytes too, since each sum along a row is another few hops of the round trip.
+
+Planning 30 iterations in a new JVM took 1.6 to 2.1 s for 400 nodes and 2.0 to 2.3 s for 1,000, in either precision, on a machine with a load near 36. The plain network took 1.5 to 1.7 s and 1.6 to 2.2 s there. A third of that is loading the parser.
+Pricing the sizes of micro-batch in parallel gained nothing in a new JVM, and was removed.
 
 ## What they gain
 
@@ -99,10 +133,21 @@ near 60, so the times are rough; they are iterations times the median step.
 
 So at this small size the slower step pays for itself about three times over. We have not measured that at `rack`'s size.
 
+A second trial had 11 hidden layers of 384 in mixed precision, batches of 2,048, and a rate that decays over the whole run. These are held-out losses for three seeds:
+
+| | Adam, at 0.004 | SGD, at 0.1 |
+|---|---|---|
+| Plain, 300 steps | 0.225, 0.241, 0.234 | 0.76, 0.79, 0.80 |
+| Residual, 100 steps | 0.224, 0.236, 0.238 | 1.32, 1.33, 1.36 |
+| Residual, 300 steps | 0.207, 0.219, 0.220 | 0.47, 0.49, 0.50 |
+| The same in float32 | 0.207, 0.218, 0.220 | |
+
+With Adam the residual network again needs a third of the steps, which at `rack`'s price for a step would be 40% of the time. Rounding its stream costs nothing that we can see.
+
 ## How we know
 
 - `GradientTest` writes random forward passes with every operator and function, a quarter of them with a gradient inside the loss. It evaluates their operators in float64, and
-  compares each element of each gradient with central differences, to 2e-6. The suite runs 300; we ran 1,500.
+  compares each element of each gradient with central differences, to 2e-6. The suite runs 300, and 100 more that look up vectors by sparse inputs; we ran 1,500 of the first kind.
 - The same programs, and every variant of the standard network, are printed as joins and must train to the same bits, the random ones in both precisions. `PlainQueriesTest` has Trino itself run the printed steps.
 - `PyTorchTest` compares 14 combinations of options with 20 steps of PyTorch 1.13 in float64, to 1e-5.
 - `FuzzTest` prints every damaged program that is accepted. It found that a gradient need not read its own table, so that the printed program lost that table from its state.

@@ -95,6 +95,6 @@ The [recorded runs](../docs/results/README.md) have the whole curves.
 The target is 1.05. The median is 1.00 and the mean 1.03, and three of the eighteen figures are over the target. The curves are not monotone, so one lucky check can move a figure that far, and the
 losses at the end show no difference. We have not repeated this at a larger width, where a sum is rounded more often.
 
-## Not known
+## Residual networks
 
-The residual stream of a residual network is read by no product, so it stays float32, and such a network sends 1.55 times the plain one's bytes in mixed precision.
+No product reads the stream of a residual network, so at first it stayed float32. It now has [a rule of its own](derived-gradients.md#making-the-stream-cheaper).

@@ -52,7 +52,9 @@ public final class Simulate implements Runnable {
     @CommandLine.Option(names = "--residual", description = "Blocks of two layers, with layer normalisation.")
     boolean residual;
 
-    @CommandLine.Option(names = "--normalization", description = "One of ${COMPLETION-CANDIDATES}, if not the network's usual.")
+    @CommandLine.Option(
+            names = "--normalization",
+            description = "One of ${COMPLETION-CANDIDATES}, if not the network's usual.")
     NetworkDesign.Normalization normalization;
 
     @CommandLine.Option(names = "--clip", description = "Clip the gradients by their common norm.")
