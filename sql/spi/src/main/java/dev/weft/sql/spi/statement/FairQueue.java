@@ -62,8 +62,9 @@ public final class FairQueue {
         long lastServed;
         long lastJoined;
 
-        User(String name) {
+        User(String name, long lastServed) {
             this.name = name;
+            this.lastServed = lastServed;
         }
 
         int tickets() {
@@ -81,7 +82,8 @@ public final class FairQueue {
     private final Set<Ticket> running = new HashSet<>();
     private int overdue;
     private int waiting;
-    private long events;
+    private long joins;
+    private long turns;
     private double holdingNanos = 2e8;
     private long gapNanos;
     private double usualGapNanos;
@@ -97,10 +99,11 @@ public final class FairQueue {
 
     /** Takes a ticket. If the line has no room, its {@link Ticket#turn} has already completed with false. */
     public synchronized Ticket join(String name) {
-        User user = users.computeIfAbsent(name, User::new);
+        // A newcomer goes before those who have just been served, but no further, or a crowd would starve them.
+        User user = users.computeIfAbsent(name, _ -> new User(name, turns - limits.slots()));
         Ticket ticket = new Ticket(user);
         user.waiting.add(ticket);
-        user.lastJoined = ++events;
+        user.lastJoined = ++joins;
         waiting++;
         settle();
         return ticket;
@@ -162,7 +165,7 @@ public final class FairQueue {
             Ticket ticket = user.waiting.remove();
             waiting--;
             user.running++;
-            user.lastServed = ++events;
+            user.lastServed = ++turns;
             ticket.servedNanos = clock.getAsLong();
             lastServedNanos = ticket.servedNanos;
             running.add(ticket);

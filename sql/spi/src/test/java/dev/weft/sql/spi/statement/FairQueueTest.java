@@ -38,6 +38,20 @@ final class FairQueueTest {
     }
 
     @Test
+    void aStreamOfNewcomersDoesNotStarveAUserWhoHasBeenServed() {
+        Ticket running = queue.join("ann");
+        queue.join("bob");
+        Ticket again = queue.join("ann");
+        for (int stranger = 0; stranger < 4; stranger++) {
+            Ticket next = queue.join("stranger" + stranger);
+            queue.leave(running);
+            running = next;
+        }
+
+        assertThat(again.turn()).isCompletedWithValue(true);
+    }
+
+    @Test
     void aFullLineTurnsAwayWhoeverHasMostTickets() {
         queue.join("ann");
         queue.join("bob");
