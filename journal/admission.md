@@ -57,10 +57,11 @@ Planning, scheduling and refusing are not held back by the quota. So a gateway w
 
 We then repeated it at 1e05189 on an idle virtual machine of eight cores, with `--pin`, so that each node had one core. **It misses the targets there too, so the busy machine was not the cause.** With a dedicated gateway,
 throughput kept 76% of its best, training 64% of its speed, and the lookups' p99 was up to 4.6 s. With three gateways that train, the figures were 70%, 44% and 2.0 s.
-[On 25 real machines](../docs/real-machines.md#too-many-analysts) the lookups met their target, and training did not.
+[On 25 real machines](../docs/real-machines.md#too-many-analysts) the lookups met their target, and training did not. The cause was [what the quota did not see](analysts.md#what-the-quota-did-not-see), and that page has the runs since.
 
 ## What failed
 
 - **The 900 threads were not the load's.** Trino's pool for planning has 1,000 core threads, and so starts a new one for each task until it has them all. With admission in place a gateway still reached 1,600 threads, of which 950 were idle in that pool.
+- **Newcomers always went first.** Under a steady crowd, a user who had been served once and had another statement waiting was never served again, and one waited two minutes. A newcomer now overtakes only those served in the last round of slots.
 - **A sweeper is too slow for headers.** 300 connections that each sent 1.9 MB of a header ended a gateway between two of its rounds. Headers are now limited to 64 kB on the smallest heap, and the sweeper only bounds their sum.
 - **A fixed share of the catalog** for each owner, once it was half full, would have let one user stop another's nightly load. Now nobody may own more than is left free.

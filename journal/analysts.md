@@ -68,7 +68,11 @@ under a light load, and 61% to 70% of its speed alone, in shortened runs. So bri
 **The new attempts.** Nodes that queries had slowed to a third were rightly left out, or given far smaller shares, and the quota now prevents that. But the balancer would also open an attempt, on six seconds of
 evidence, for shares that left no room to move tiles. Every later change then took another. A job that can shift tiles now takes only shares from which it can shift again.
 
-**The price** is that a cluster that trains serves fewer small joins than it did, since it had been serving them with training's time.
+**The benchmark had two faults of its own.** It took the capacity from the second of two probes on cold nodes. On `rack` that was 13 a second, where 25 were served later, so the lightest load could not have reached 80% of the best.
+It now warms the nodes before the job starts, and probes with more clients than there are slots until the figure stops rising. It also counted whole iterations, of which the quiet phase on `rack` held two; it now interpolates between their ends,
+over a quiet phase twice as long. The loads, the bursts and the targets are as they were, and new attempts now count from the first probe beside the job. The old nodes [miss all three targets](../docs/real-machines.md#too-many-analysts) under the mended benchmark too.
+
+**The price** is that a cluster that trains serves a third to a half as many small joins as it did, since it had been serving them with training's time.
 
 ## Queues after planning
 
