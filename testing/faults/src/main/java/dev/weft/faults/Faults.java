@@ -12,6 +12,7 @@ import dev.weft.faults.record.Recorder;
 import dev.weft.faults.rig.Blueprint;
 import dev.weft.faults.rig.Rig;
 import dev.weft.faults.rig.Sandbox;
+import dev.weft.faults.workload.Design;
 import dev.weft.faults.workload.Shape;
 import dev.weft.faults.workload.Workload;
 import java.io.IOException;
@@ -70,6 +71,9 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--memory", description = "Of each node. With 1G, a wide model is short of memory.")
     private String memory = "2G";
 
+    @Option(names = "--threads", description = "That each node trains with.")
+    private int threads = 1;
+
     @Option(names = "--kinds", split = ",", description = "Only these: ${COMPLETION-CANDIDATES}.")
     private List<Kind> kinds;
 
@@ -79,6 +83,11 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--backups", description = "Also make backups throughout, and restore some in the end.")
     private boolean backups;
 
+    @Option(
+            names = "--break-restores",
+            description = "With --backups, kill a node during each of the first three restores.")
+    private boolean breaksRestores;
+
     @Option(names = "--chores", description = "Also load, delete, update, optimize and run weft export throughout.")
     private boolean chores;
 
@@ -86,6 +95,9 @@ public final class Faults implements Callable<Integer> {
             names = "--releases",
             description = "Also publish, tag, restore and clone a model throughout, and read its published version.")
     private boolean releases;
+
+    @Option(names = "--joins", description = "Also read the tables through joins.")
+    private boolean joins;
 
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
@@ -115,8 +127,11 @@ public final class Faults implements Callable<Integer> {
             description = "Faults that someone else injected, as lines of 'unix-seconds kind nodes'.")
     private Path faultLog;
 
-    @Option(names = "--width", description = "Of the model's three hidden layers.")
-    private int width = 192;
+    @Option(
+            names = "--width",
+            split = ",",
+            description = "Of the model's three hidden layers: one for all, or one for each.")
+    private List<Integer> widths = List.of(192);
 
     @Option(names = "--batch-size")
     private int batchSize = 512;
@@ -132,6 +147,26 @@ public final class Faults implements Callable<Integer> {
 
     @Option(names = "--embed", description = "The model also learns vectors for keys.")
     private boolean embeds;
+
+    @Option(names = "--keys", description = "How many keys each row has, with --embed.")
+    private int keys = 1;
+
+    @Option(
+            names = "--with",
+            paramLabel = "OPTION",
+            description = "One more option of the model, such as 'residual = true'.")
+    private List<String> modelOptions = List.of();
+
+    @Option(names = "--program", description = "The model is a hand-written program.")
+    private boolean handWritten;
+
+    @Option(names = "--imports", description = "Each model starts from a file, by weft import.")
+    private boolean imports;
+
+    @Option(
+            names = "--layouts",
+            description = "The models take turns among the layouts, and the run without faults skips no zeros.")
+    private boolean variesLayout;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Faults())
@@ -184,7 +219,7 @@ public final class Faults implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
         }
-        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory);
+        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads);
         try (var rig = new Rig(blueprint, folder, possible.contains(Kind.CLOCK_JUMP))) {
             List<URI> urls = IntStream.range(0, gateways).mapToObj(rig::url).toList();
             Workload workload = start(gateways(urls, guarded ? rig.secret() : null, folder), nodes, folder, recorder);
@@ -206,15 +241,19 @@ public final class Faults implements Callable<Integer> {
     }
 
     private Workload start(List<Gateway> servers, int size, Path folder, Recorder recorder) throws IOException {
-        var shape = new Shape(width, batchSize, iterations, commitEvery, bulkRows, embeds);
+        var design = new Design(widths, embeds ? keys : 0, handWritten, modelOptions);
+        var shape = new Shape(design, batchSize, iterations, commitEvery, bulkRows, imports, variesLayout);
         var workload = new Workload(servers, size, recorder, seed, shape, folder);
         workload.runWithoutFaults();
         workload.start();
         if (backups) {
-            workload.addBackups();
+            workload.addBackups(breaksRestores);
         }
         if (chores) {
             workload.addChores();
+        }
+        if (joins) {
+            workload.addJoins();
         }
         if (releases) {
             workload.addReleases(seed);

@@ -13,6 +13,7 @@ import java.util.Map;
 /** One {@code weft node} process and its disk. */
 public final class Node {
     private final int index;
+    private final int processors;
     private final Disk disk;
     private final Path logs;
     private final WallClock clock;
@@ -20,8 +21,9 @@ public final class Node {
     private final List<String> command = new ArrayList<>();
     private volatile Process process;
 
-    Node(int index, Path dir, List<String> options, boolean settableClock) {
+    Node(int index, Path dir, List<String> options, int threads, boolean settableClock) {
         this.index = index;
+        processors = threads + 2;
         logs = dir.resolve("logs").resolve(name());
         disk = new Disk(dir.resolve(name()), logs);
         clock = new WallClock(dir.resolve(name() + ".clock"));
@@ -71,7 +73,10 @@ public final class Node {
             builder.environment().putAll(environment);
             // Otherwise each of the JVMs would size its thread pools for the whole machine.
             builder.environment()
-                    .merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);
+                    .merge(
+                            "WEFT_JAVA_OPTS",
+                            "-XX:ActiveProcessorCount=" + processors,
+                            (theirs, ours) -> ours + " " + theirs);
             process = builder.redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile()))
                     .start();

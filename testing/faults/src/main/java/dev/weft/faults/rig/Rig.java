@@ -34,7 +34,7 @@ public final class Rig implements AutoCloseable {
                 .mapToObj(index -> url(index).getAuthority())
                 .collect(Collectors.joining(","));
         for (int index = 0; index < size; index++) {
-            nodes.add(new Node(index, dir, options(index), settableClocks));
+            nodes.add(new Node(index, dir, options(index), blueprint.threads(), settableClocks));
         }
         nodes.forEach(Node::start);
     }
@@ -47,7 +47,7 @@ public final class Rig implements AutoCloseable {
                 "--secret-file=" + secret,
                 blueprint.guarded() ? "--encrypt" : "--trust-clients",
                 "--memory=" + blueprint.memory(),
-                "--threads=1"));
+                "--threads=" + blueprint.threads()));
         if (blueprint.dedicated() && node < blueprint.gateways()) {
             options.add("--dedicated");
         }

@@ -10,12 +10,17 @@ import dev.weft.faults.record.Recorder;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +36,12 @@ final class Backups {
 
     private final Recorder recorder;
     private final Path dir;
+    private final boolean breaksRestores;
     private final List<Copy> copies = new ArrayList<>();
+    private int restores;
 
-    Backups(Recorder recorder, Path dir) {
+    Backups(Recorder recorder, Path dir, boolean breaksRestores) {
+        this.breaksRestores = breaksRestores;
         this.recorder = recorder;
         this.dir = dir;
     }
@@ -62,19 +70,50 @@ final class Backups {
     /** Tries the backups that took longest, since a fault most likely hit those, and some that broke off. */
     void restore(List<Statement> tableReads, Model anyModel) {
         copies.sort(Comparator.comparingLong(copy -> copy.start() - copy.end()));
-        try (var fresh = LocalCluster.of(2).threads(2).start()) {
+        try (var fresh =
+                LocalCluster.of(breaksRestores ? 3 : 2).gateways(1).threads(2).start()) {
             var gateway = new Gateway("restored", fresh.server(0), Optional.empty());
             Stream.of(true, false)
                     .flatMap(interrupted -> copies.stream()
                             .filter(copy -> copy.interrupted() == interrupted)
                             .limit(RESTORES_OF_EACH_KIND))
                     .forEach(copy -> {
-                        fresh.weft("restore", copy.folder().toString()).orThrow();
+                        if (breaksRestores && restores < fresh.size()) {
+                            restoreThroughKill(fresh, fresh.node(restores++), copy);
+                        } else {
+                            fresh.weft("restore", copy.folder().toString()).orThrow();
+                        }
                         read(gateway, copy, tableReads, anyModel);
                         empty(gateway);
                     });
         }
         Command.run("rm", "-rf", dir.toString());
+    }
+
+    /** Kills the node once a file has reached it. If the restore fails, it is sent again, as its message advises. */
+    private static void restoreThroughKill(LocalCluster fresh, LocalNode victim, Copy copy) {
+        File store = victim.dir().resolve("store").toFile();
+        Set<String> before = Set.of(store.list());
+        var first = CompletableFuture.supplyAsync(
+                () -> fresh.weft("restore", copy.folder().toString()));
+        while (!first.isDone() && before.containsAll(List.of(store.list()))) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        String moment = first.isDone() ? "after" : "during";
+        victim.kill();
+        boolean failed = first.join().exitCode() != 0;
+        System.out.printf(
+                "Killed %s %s a restore, which said: %s%n",
+                victim, moment, first.join().messages().strip());
+        fresh.startAll();
+        fresh.awaitHealthy();
+        if (failed) {
+            Command second = fresh.weft("restore", copy.folder().toString());
+            // A refusal means that the first was made after all, which the reads will show.
+            if (!second.messages().contains("only into a cluster with no schemas")) {
+                second.orThrow();
+            }
+        }
     }
 
     private void read(Gateway gateway, Copy copy, List<Statement> tableReads, Model anyModel) {

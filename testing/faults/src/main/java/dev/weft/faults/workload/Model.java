@@ -3,6 +3,8 @@ package dev.weft.faults.workload;
 import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
  */
 record Model(Table source, int round, Shape shape) {
     static final int KEPT_VERSIONS = 30;
+
+    private static final List<String> LAYOUTS = List.of("auto", "pipeline", "grid", "data");
 
     String name() {
         return source.name() + "_model" + round;
@@ -37,24 +41,41 @@ record Model(Table source, int round, Shape shape) {
     }
 
     Statement create(long seed) {
+        Design design = shape.design();
         return other("""
-                CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', hidden = ARRAY[%d, %2$d, %2$d], dropout = 0.1, \
-                batch_size = %d, seed = %d, keep_versions = %d%s) AS SELECT id, signal, label%s FROM %s WHERE round IN (0, %d)%s""".formatted(
+                CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', batch_size = %d, seed = %d, keep_versions = %d%s) \
+                AS SELECT id, signal, label%s FROM %s WHERE round IN (0, %d)%s%s""".formatted(
                         name(),
-                        shape.width(),
                         shape.batchSize(),
                         seed,
                         round == 0 ? 10_000 : KEPT_VERSIONS,
-                        shape.embeds() ? ", embed = ARRAY['k']" : "",
-                        key(),
+                        design.options() + geometry(),
+                        design.keys(),
                         source.name(),
                         round,
-                        shape.bulkRows() == 0 ? "" : " UNION ALL SELECT *" + key() + " FROM " + bulk().name()));
+                        shape.bulkRows() == 0 ? "" : " UNION ALL SELECT *" + design.keys() + " FROM " + bulk().name(),
+                        design.program()));
     }
 
-    /** One more column. Each of its values is a key. */
-    private String key() {
-        return shape.embeds() ? ", id % 5003 AS k" : "";
+    private String geometry() {
+        if (!shape.variesLayout()) {
+            return "";
+        }
+        return ", geometry = '%s'"
+                .formatted(round == 0 ? "skip_zeros = false" : "layout = " + LAYOUTS.get(round % LAYOUTS.size()));
+    }
+
+    Statement export(Path file) {
+        return Statement.command(Ask.OTHER, name(), Call.NO_ARGUMENT, List.of("export", name(), file.toString()));
+    }
+
+    Statement importFrom(Path file) {
+        return Statement.command(Ask.OTHER, name(), Call.NO_ARGUMENT, List.of("import", name(), file.toString()));
+    }
+
+    /** Makes a version that is unlike every round's random weights. No rule compares it with theirs. */
+    Statement trainBriefly() {
+        return other("TRAIN MODEL %s TO VERSION 2".formatted(name()));
     }
 
     Statement start(int nodes) {
@@ -105,7 +126,10 @@ record Model(Table source, int round, Shape shape) {
         return new Statement(Ask.PREDICT, name(), version, """
                 SELECT model_version, 'predictions', count(*), to_hex(checksum(ROW(id, probabilities))) \
                 FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal%s FROM %s WHERE id < 50)%s)) GROUP BY 1""".formatted(
-                        name(), key(), source.name(), version == Call.NO_ARGUMENT ? "" : ", version => " + version));
+                        name(),
+                        shape.design().keys(),
+                        source.name(),
+                        version == Call.NO_ARGUMENT ? "" : ", version => " + version));
     }
 
     Statement versions() {
@@ -144,6 +168,11 @@ record Model(Table source, int round, Shape shape) {
 
     Statement drop() {
         return new Statement(Ask.DROP, name(), "DROP MODEL IF EXISTS " + name());
+    }
+
+    /** Drops a model that no rule has seen, so that the rules still expect the next one of its name to stay. */
+    Statement discard() {
+        return other("DROP MODEL " + name());
     }
 
     private Statement other(String sql) {

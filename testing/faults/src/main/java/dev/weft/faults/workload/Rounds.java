@@ -4,6 +4,7 @@ import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Gateway;
 import dev.weft.faults.record.Event.Call;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,11 +14,13 @@ final class Rounds {
     private final long seed;
     private final int nodes;
     private final Model reference;
+    private final Path weights;
     private Thread trainer;
     private volatile Model current;
     private volatile boolean last;
 
-    Rounds(Crew crew, Model reference, long seed, int nodes) {
+    Rounds(Crew crew, Model reference, long seed, int nodes, Path weights) {
+        this.weights = weights;
         this.crew = crew;
         this.reference = reference;
         this.seed = seed;
@@ -36,6 +39,16 @@ final class Rounds {
 
     /** Reads every version in every way, with the versions shared out among the gateways. */
     void runWithoutFaults(Client client) {
+        if (reference.shape().imports()) {
+            Stream.of(
+                            reference.create(seed + 1),
+                            reference.trainBriefly(),
+                            reference.export(weights),
+                            reference.discard(),
+                            reference.create(seed),
+                            reference.importFrom(weights))
+                    .forEach(client::demand);
+        }
         Stream.of(
                         reference.create(seed),
                         reference.explain(nodes),
@@ -85,6 +98,13 @@ final class Rounds {
 
     private void begin(Client client, Model next) {
         client.insist(next.create(seed));
+        // An import whose answer was lost may have been made, but one that is confirmed is relied on. Had it been lost,
+        // the round's bits would differ.
+        while (next.shape().imports() && client.insist(next.versions()).rows().isEmpty()) {
+            if (client.send(next.importFrom(weights)).succeeded()) {
+                break;
+            }
+        }
         client.insist(next.start(nodes));
         current = next;
     }

@@ -71,6 +71,15 @@ record Table(String name) {
                 FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, Rows.SIGNAL, name, batch));
     }
 
+    /** Has the answer of {@link #batchesAbove}, unless a side of the join loses or repeats a row, or sees another moment. */
+    Statement joinedBatchesAbove(long batch) {
+        return new Statement(Ask.BATCHES, name, batch, """
+                SELECT coalesce(a.batch, b.batch), count(*), count(DISTINCT id), count_if(label = %s AND intact) \
+                FROM (SELECT id, batch, label FROM %s WHERE batch = 0 OR batch > %d) a \
+                FULL JOIN (SELECT id, batch, signal = %s AS intact FROM %2$s WHERE batch = 0 OR batch > %3$d) b USING (id) \
+                GROUP BY 1""".formatted(Rows.LABEL, name, batch, Rows.SIGNAL));
+    }
+
     Statement lookup(long id) {
         return new Statement(Ask.LOOKUP, name, id, "SELECT id, label FROM %s WHERE id = %d".formatted(name, id));
     }

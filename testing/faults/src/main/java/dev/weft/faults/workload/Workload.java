@@ -61,7 +61,7 @@ public final class Workload {
         source = new Table("faults" + recorder.now() / 1000);
         ledger = new Table(source.name() + "_ledger");
         archive = new Table(source.name() + "_archive");
-        rounds = new Rounds(crew, new Model(source, 0, shape), seed, nodes);
+        rounds = new Rounds(crew, new Model(source, 0, shape), seed, nodes, folder.resolve("start.safetensors"));
         marks = new Table(source.name() + "_marks");
         hotKeys = new HotKeys(crew, marks.name());
         nightShift = new NightShift(crew, recorder, archive, seed);
@@ -117,9 +117,18 @@ public final class Workload {
                 : table.lookup(random.nextInt(Rows.inBatch(0)));
     }
 
+    /** Adds an analyst who reads the tables through joins, which a gateway runs over the workers' scans. */
+    public void addJoins() {
+        Client joiner = crew.client("joiner");
+        crew.repeat(
+                THINKING,
+                () -> Stream.of(source, ledger)
+                        .forEach(table -> joiner.send(table.joinedBatchesAbove(lastBatch.get() - RECENT_BATCHES))));
+    }
+
     /** Adds an operator who makes backups throughout. Some are restored on this machine in the end. */
-    public void addBackups() {
-        backups = Optional.of(new Backups(recorder, folder.resolve("backups")));
+    public void addBackups(boolean breaksRestores) {
+        backups = Optional.of(new Backups(recorder, folder.resolve("backups"), breaksRestores));
         backups.get().start(crew);
     }
 
