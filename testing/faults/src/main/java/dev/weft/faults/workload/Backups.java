@@ -139,6 +139,8 @@ final class Backups {
         for (String model : names(gateway, "SHOW MODELS")) {
             Await.value(model + " is dropped", () -> gateway.query("DROP MODEL " + model));
         }
+        names(gateway, "SELECT table_name FROM information_schema.views")
+                .forEach(view -> gateway.query("DROP VIEW " + view));
         names(gateway, "SHOW TABLES").forEach(table -> gateway.query("DROP TABLE " + table));
     }
 
