@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The statements about one table. Every value of a row follows from its id, so a read can tell if it has changed. */
 record Table(String name) {
@@ -71,13 +72,31 @@ record Table(String name) {
                 FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, Rows.SIGNAL, name, batch));
     }
 
-    /** Has the answer of {@link #batchesAbove}, unless a side of the join loses or repeats a row, or sees another moment. */
+    /**
+     * Has the answer of {@link #batchesAbove}, unless a side of the join loses or repeats a row, or sees another moment. The
+     * client does the counting, because the planner has no estimate for these groups and would spread the join over the workers.
+     */
     Statement joinedBatchesAbove(long batch) {
-        return new Statement(Ask.BATCHES, name, batch, """
-                SELECT coalesce(a.batch, b.batch), count(*), count(DISTINCT id), count_if(label = %s AND intact) \
+        String sql = """
+                SELECT coalesce(a.batch, b.batch), id, label = %s AND intact \
                 FROM (SELECT id, batch, label FROM %s WHERE batch = 0 OR batch > %d) a \
-                FULL JOIN (SELECT id, batch, signal = %s AS intact FROM %2$s WHERE batch = 0 OR batch > %3$d) b USING (id) \
-                GROUP BY 1""".formatted(Rows.LABEL, name, batch, Rows.SIGNAL));
+                FULL JOIN (SELECT id, batch, signal = %s AS intact FROM %2$s WHERE batch = 0 OR batch > %3$d) b USING (id)""".formatted(Rows.LABEL, name, batch, Rows.SIGNAL);
+        return new Statement(
+                Ask.BATCHES,
+                name,
+                batch,
+                sql,
+                gateway -> gateway.query(sql).stream().collect(Collectors.groupingBy(List::getFirst)).values().stream()
+                        .map(Table::countBatch)
+                        .toList());
+    }
+
+    private static List<String> countBatch(List<List<String>> rows) {
+        long ids = rows.stream().map(row -> row.get(1)).distinct().count();
+        long intact =
+                rows.stream().filter(row -> Boolean.parseBoolean(row.get(2))).count();
+        return List.of(
+                rows.getFirst().getFirst(), String.valueOf(rows.size()), String.valueOf(ids), String.valueOf(intact));
     }
 
     Statement lookup(long id) {
