@@ -83,6 +83,11 @@ process grew beyond 0.8 GB. One key was in a third of all rows, yet the four nod
 **Uneven traffic remains where the network is small.** With hidden layers of 256 and 128 on those ten nodes, the planner keeps the arithmetic on
 a few of them, and the busiest moves 2.5 times the mean. With `layout = data` it is 1.55 times, but the job took 16 s in place of 11.
 
+**Many keys in an example.** All of an example's vectors pass through the node that looks them up, and at first one node of each replica did that for a whole
+column. A bag of 96 terms with vectors of 256 would have put up to 1.6 GB an iteration through one node of `rack`, whose nodes move 0.5 GB each. `KeyPlacement` now divides such a column's examples
+among the nodes, in parts large enough to repay their messages. On real machines the busiest node then [moved 1.38 times the mean](../docs/real-machines.md#vectors-of-twice-a-nodes-memory).
+We left the small network as it is: its busiest nodes are those that multiply, and spreading that work makes the job slower.
+
 ## Under faults
 
 `weft faults --embed --nodes 5 --seconds 200` ran twice, with third copies every second. Seed 1 kept every promise. Seed 2, with backups and only
@@ -93,5 +98,5 @@ did not reproduce it.
 
 ## Not done
 
-A job reads all stored vectors before its first iteration. Keys are never dropped. Each table costs three messages for each node and iteration,
+The planner keeps room for all the keys of the source, however few of them a short job can meet. A job reads all stored vectors before its first iteration. Keys are never dropped. Each table costs three messages for each node and iteration,
 which will show with dozens of embedded columns on hundreds of nodes; one message for all tables would mend that.

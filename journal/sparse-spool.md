@@ -37,6 +37,11 @@ often lies exactly between two doubles, where that first rounding decides. `TwoD
 their bits. Means are now 1% of the scanning threads' time in `freight`. The scan costs about 4 microseconds of processor for each example: a fifth in our
 code, and the rest in Trino's joins, aggregation and exchanges.
 
+## Sparse products in mixed precision
+
+Mixed precision rounds a sum at the end of each segment of its terms, so the sparse product at first gave way to the dense one there. But rounding a sum twice changes nothing. It is enough to
+round once after each segment that has added to the sum, and `ExecutorTest` compares the result with the dense product's bits.
+
 ## What we did not build
 
 *Reading only the drawn rows of plain columns.* A uniform draw of 1% has rows in every page of every column, so no page can be skipped, and the hash
