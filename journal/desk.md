@@ -1,7 +1,7 @@
 # Speed on one machine
 
-**The problem.** `desk` is the main job on eight cores of one machine, where it can be set beside PyTorch. The aim is to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 6 to 16% short on an AVX2
-EPYC, at 1.54 times the baseline. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
+**The problem.** `desk` is the main job on eight cores of one machine, where it can be set beside PyTorch. The aim is to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 3 to 13% short on an AVX2
+EPYC. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 **The baseline** is the tag `baseline`, c2c5b87. Its generator was not registered, so edbdd82 stands in. Alone on the EPYC it does **1,330 samples a second**,
 against 2,043 for d71ed1c, which is the 1.54 above. Our first comparison ran two builds side by side, which slows both: 1,088 (1,070 to 1,138; 39% of peak),

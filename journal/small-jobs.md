@@ -40,3 +40,15 @@ length is given. The first job after a node's start pays one to three seconds mo
 It used to charge every operation 4 microseconds, and share all work among the cores. Now a node that works alone pays less for a short operation, and no iteration is shorter than
 its brief operations, its reading of the batch, or one micro-batch's way through the network. Our first price had a step at the border of *brief*, and the planner at once cut micro-batches
 in half to get below it.
+
+It still expected a third of the sparse job's time, twice `freight`'s rate, and a fraction of its sampling. There were several causes, and the results are in [the benchmarks](../docs/benchmarks.md#keys-joins-and-small-jobs).
+
+| Cause | Change |
+|---|---|
+| An element-wise formula was priced by the memory that it touches, but Adam's is bound by its own arithmetic | It costs the larger of the two |
+| A node measured one core while the others idled | It measures all of its threads at once |
+| Starting an operation was priced in floating-point operations, though it does not get cheaper with wider vectors | It costs a microsecond |
+| A plan's price knows nothing of waiting for the slowest node, or of waking threads | `EXPLAIN` adds a quarter on several nodes, and 0.2 ms to each iteration. The planner still ranks layouts without them |
+| The sizes of tables cannot show what a join costs | The model records how long `CREATE MODEL` took to read its source. A model that was created on a busy cluster therefore expects too much |
+
+We also cut the optimizer's step into strips of rows, for a node's threads to share. With two threads a node, the sparse job took 0.69 and 0.83 ms an iteration against 0.71 and 0.81, and the wide one was no faster, so we removed it.
