@@ -98,8 +98,11 @@ The creep has three parts, and each has a bound.
 
 | Part | What we saw | Its bound |
 |---|---|---|
-| Compiled code and classes | They grew by 0.8 MB a minute for the first half hour, and then stayed at about 300 MB | The compiler runs out of lukewarm code |
+| Compiled code and classes | From 281 MB after five minutes to 315 after 85, in two spells with a flat 40 minutes between. Statements with new constants added 19 classes a minute | The JVM's code cache, and Trino's caches of compiled expressions. Those now hold 1,000 each, and not 10,000 |
 | Live objects | From 130 to 152 MB, or 0.6 MB a minute. Nearly all that we could name was in caches: manifests that appends had replaced, vectors, compiled expressions, and the catalog's outcomes | Each cache's size. Those of files would have taken hours to fill with dead ones, so they now forget what has been idle for ten minutes |
 | The heap's size | It moved between 617 and 893 MB, up and down. The serial collector lets the old generation grow with garbage before it collects, and then gives back only some | The heap's limit, a third of the node's memory |
+
+We tried the two changes on one node, with two inserts and two lookups a second. From the 12th minute to the 20th its live heap went from 114.6 to 117.7 MB before, and from 114.1 to 113.9 with
+idle files forgotten. After 12 minutes it had 2,980 generated classes, and 240 more each minute; with the smaller caches they levelled off at about 2,100. No whole night has been run with these changes.
 
 The last part is ten times what the benchmark allows in an hour, so its verdict on resident memory depends on where the collector happens to be. We left the limit as it was set beforehand.

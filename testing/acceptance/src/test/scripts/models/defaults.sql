@@ -71,6 +71,20 @@ SELECT (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'boun
 DROP MODEL bounded;
 DROP MODEL trending;
 
+-- The initial weights can be chosen. He's have twice the variance of those that the last layer gets by default.
+CREATE MODEL usual WITH (label = 'late', hidden = ARRAY[2000]) AS SELECT * FROM flights;
+CREATE MODEL chosen WITH (label = 'late', hidden = ARRAY[2000], initial_weights = 'he') AS SELECT * FROM flights;
+-- quiet
+TRAIN MODEL usual TO VERSION 0;
+-- quiet
+TRAIN MODEL chosen TO VERSION 0;
+SELECT (SELECT round(2000 * variance(w)) FROM usual.weights, UNNEST(flatten(to_array(block))) t(w) WHERE layer = 2) AS usual,
+       (SELECT round(2000 * variance(w)) FROM chosen.weights, UNNEST(flatten(to_array(block))) t(w) WHERE layer = 2) AS chosen;
+> usual | chosen
+> 1.0 | 2.0
+DROP MODEL usual;
+DROP MODEL chosen;
+
 -- A holdout can be a condition. Its rows are neither fitted nor trained on, and they are the ones that are scored.
 CREATE MODEL timely WITH (label = 'late', holdout = 'month(at) = 6', validate_every = 10) AS SELECT * FROM flights;
 -- quiet

@@ -114,6 +114,8 @@ final class TrinoConfig {
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");
+        // Each new constant in a statement is a new class. Trino's caches of 10,000 would grow all night.
+        set("compiler.expression-cache-size", 1000);
         set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
         set("query.client.timeout", "2m");
         // Prepared statements travel in headers, compressed. Trino allows 2 MB, which a few hundred connections make a
