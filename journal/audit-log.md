@@ -25,6 +25,17 @@ The simple rule, to cut a text at the word `password`, would let `/* password */
 password, and only one that did nothing is cut on suspicion. We assumed that Trino reports the inner text of `EXECUTE IMMEDIATE` as it does a prepared statement's. It does not, and
 the test that sends a password in twelve careless ways found it in the log. Errors are recorded by code alone, since their messages quote rows.
 
+## What it costs
+
+We sent lookups one after another to a cluster of two nodes at b57673cf, and in turn to the same build with the recording of statements cut out, on eight quiet cores.
+
+| 400 lookups, the last three of seven rounds | With the log | Without |
+|---|---|---|
+| Seconds | 6.70, 6.37, 6.02 | 6.97, 6.12, 5.77 |
+| Processor seconds, both nodes | 12.5, 10.7, 10.2 | 13.5, 10.3, 9.7 |
+
+So it costs at most about 5% of a lookup, which is within the noise. The threads that write and copy the log used 47 µs for each statement, and a line took 241 bytes. There was one gateway, so copying between gateways is not in these figures.
+
 ## Strangers and the node's log
 
 Silencing each logger that a stranger can reach would mend only the samples. `LogThrottle` gives every logger a budget for warnings instead, and a smaller one for stack traces.

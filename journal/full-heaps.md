@@ -49,6 +49,11 @@ So a result needs one of a few slots for more than its first 256 kB, and the sen
 small queries went on. The price is one more round trip for each large result. At first one user could have three quarters of the slots, so two who read slowly held up everyone's large results.
 Now the last quarter is for users who hold none, and it takes five.
 
+## What the engine remembers
+
+Nine short statements, each with 20 MB of constants once they are computed, filled a heap of 512 MB for good. Trino's caches of compiled expressions count entries and not bytes, and so does its history of plans.
+So when over half of a crowded heap is not counted by any query, the guard now empties `EngineCaches` and frees the plans of ended queries before it stops anyone. We first emptied only the caches, and a heap dump then showed the plans. Forty such statements now all succeed.
+
 ## Not done
 
 - The engine's loops now [look at the heap too](stopping-queries.md). A library without such checkpoints may still build a large tree of small objects in one call. Then the node ends, as before.

@@ -36,6 +36,9 @@ six times each encrypted, and three times in the clear. The old is adcab20e, and
 We expected TLS to be slower for each byte, and it is not: it moves four records in a system call, where ours moved one. The price is in opening links, and
 half a second to a second and a half at each start for making the keys. A gateway that 400 nodes call at once spends about 1.5 s on them. We have not tried that on real machines.
 
+For a whole job it comes to little. Two local nodes of two threads trained three layers of 1,024 for 60 batches of 1,024 rows, at b57673cf on eight quiet cores, in turn with and without `--encrypt`. In the clear that took 2.11, 1.98 and 1.98 s, and
+8.1, 7.7 and 7.9 s of processor time. Encrypted it took 2.21, 2.08 and 2.01 s, and 8.9, 8.4 and 8.1 s. That is 4% slower and 8% dearer. The very first job, before the cipher's code was compiled, took 4.1 s against 2.9.
+
 `EncryptedLinkTest` damages a stream in seven ways at each byte, each time on a new link. That is 650 cases where the fuzzer of our own records had 100,000, but each must open exactly the records before the damage.
 It showed that the JDK ignores the two bytes of a record's header that once gave the version, as TLS 1.3 allows.
 

@@ -22,7 +22,16 @@ public final class Checkpoint {
 
     private static final int OTHER_ROUNDS = 1 << 10;
 
-    private static final ThreadLocal<Long> LAST_UNSAFE_NANOS = new ThreadLocal<>();
+    /** Other queries may be waiting for a cache's entry, so its loader may finish. One that takes longer is of no use to them. */
+    private static final long LOADING_NANOS_MAX = MILLISECONDS.toNanos(300);
+
+    /** A full collection may come between two looks of one series. */
+    private static final long SERIES_GAP_NANOS_MAX = MILLISECONDS.toNanos(5000);
+
+    /** The first and the last of a series of looks that found a thread where it could not be stopped. */
+    private record Unsafe(long firstNanos, long lastNanos) {}
+
+    private static final ThreadLocal<Unsafe> UNSAFE = new ThreadLocal<>();
 
     private static volatile Inspector inspector = Optional::empty;
 
@@ -67,7 +76,8 @@ public final class Checkpoint {
     }
 
     private static void passSlowly(Thread thread) {
-        if (LAST_UNSAFE_NANOS.get() instanceof Long last && System.nanoTime() - last < LOOK_AGAIN_NANOS) {
+        Unsafe unsafe = UNSAFE.get();
+        if (unsafe != null && System.nanoTime() - unsafe.lastNanos() < LOOK_AGAIN_NANOS) {
             return;
         }
         Optional<Runnable> duty = thread.isInterrupted() || thread instanceof TurnThread turn && turn.pause != null
@@ -76,10 +86,13 @@ public final class Checkpoint {
         if (duty.isEmpty()) {
             return;
         }
-        if (isSafe(StackWalker.getInstance().walk(Stream::toList))) {
+        List<StackFrame> stack = StackWalker.getInstance().walk(Stream::toList);
+        long now = System.nanoTime();
+        long since = unsafe != null && now - unsafe.lastNanos() < SERIES_GAP_NANOS_MAX ? unsafe.firstNanos() : now;
+        if (isSafe(stack) && (now - since > LOADING_NANOS_MAX || stack.stream().noneMatch(Checkpoint::isOfCache))) {
             duty.get().run();
         } else {
-            LAST_UNSAFE_NANOS.set(System.nanoTime());
+            UNSAFE.set(new Unsafe(since, now));
         }
     }
 
@@ -98,13 +111,14 @@ public final class Checkpoint {
                         .isPresent();
     }
 
+    private static boolean isOfCache(StackFrame frame) {
+        return frame.getClassName().startsWith("com.google.common.cache.");
+    }
+
     /**
-     * Whether a call must run to its end. A class whose initializer fails is lost for good, other queries may be
-     * waiting for a cache's entry, and what is being closed has memory or files to give back.
+     * Whether a call must run to its end. A class whose initializer fails is lost for good, and what is being closed has memory or files to give back.
      */
     private static boolean mustFinish(StackFrame frame) {
-        return frame.getMethodName().equals("<clinit>")
-                || frame.getClassName().startsWith("com.google.common.cache.")
-                || frame.getMethodName().startsWith("close");
+        return frame.getMethodName().equals("<clinit>") || frame.getMethodName().startsWith("close");
     }
 }

@@ -34,6 +34,9 @@ public final class CheckpointAgent implements ClassFileTransformer {
     /** A checkpoint leaves the stack and the variables as they were, so each method keeps its map of them. To derive it anew would load classes. */
     private static final ClassFile FORMAT = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
+    /** Types and expressions share their parts, so a small one can stand for a huge tree, through which these recur. */
+    private static final Set<String> OF_EVERY_OBJECT = Set.of("equals", "hashCode", "toString");
+
     public static void premain(String options, Instrumentation instrumentation) {
         instrumentation.addTransformer(new CheckpointAgent());
     }
@@ -74,7 +77,7 @@ public final class CheckpointAgent implements ClassFileTransformer {
 
     private static boolean isCallback(MethodModel method) {
         String name = method.methodName().stringValue();
-        return name.startsWith("visit") || name.startsWith("lambda$");
+        return name.startsWith("visit") || name.startsWith("lambda$") || OF_EVERY_OBJECT.contains(name);
     }
 
     private static boolean hasLoop(CodeModel code) {

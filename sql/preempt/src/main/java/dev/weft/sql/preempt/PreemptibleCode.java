@@ -24,7 +24,12 @@ final class PreemptibleCode {
 
     /** The engine's functions call these, and one call can take the square of its argument's length, or worse. */
     private static final List<String> LIBRARIES = List.of(
-            "io.airlift.joni.", "io.airlift.slice.Slice", "java.math.", "java.util.regex.", "jdk.internal.icu.");
+            "io.airlift.joni.",
+            "io.airlift.slice.Slice",
+            "io.trino.spi.type.",
+            "java.math.",
+            "java.util.regex.",
+            "jdk.internal.icu.");
 
     /** These loop over rows or bytes, a few instructions at a time, except for those in the next list. */
     private static final List<String> HOT = List.of(
@@ -32,11 +37,16 @@ final class PreemptibleCode {
             "io.trino.$gen.",
             "io.trino.likematcher.",
             "io.trino.operator.",
+            "io.trino.spi.type.",
             "io.trino.type.",
             "io.trino.util.");
 
-    private static final List<String> NOT_HOT =
-            List.of("io.trino.$gen.SqlRoutine", "io.trino.operator.window.matcher.");
+    private static final List<String> NOT_HOT = List.of(
+            "io.trino.$gen.SqlRoutine",
+            "io.trino.operator.window.matcher.",
+            "io.trino.spi.type.TypeDescriptor",
+            "io.trino.spi.type.TypeParameter",
+            "io.trino.spi.type.TypeTemplate");
 
     private PreemptibleCode() {}
 

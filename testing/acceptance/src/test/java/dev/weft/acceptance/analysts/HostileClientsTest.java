@@ -148,6 +148,7 @@ final class HostileClientsTest {
                 "SELECT max(CAST(rpad('0.', 9000000 + n, '9') AS decimal(38, 2))) FROM numbers",
                 "SELECT count(*) FROM (SELECT a.n FROM numbers a, numbers b WHERE b.n <= 30)"
                         + " MATCH_RECOGNIZE (ORDER BY n MEASURES count(*) AS c PATTERN (A* B) DEFINE B AS n < 0)",
+                "SELECT typeof(x) IS NULL FROM (" + typeThatDoubles(30) + ")",
                 "SELECT * FROM (VALUES " + search.formatted("random(2)") + ")",
                 "CALL system.runtime.kill_query(CAST(" + search.formatted("0") + " AS varchar), '')");
     }
@@ -234,6 +235,28 @@ final class HostileClientsTest {
                 .hasMessageContaining("at most 500 deep");
         assertThat(admin.value("SELECT length('%1$s') -- %1$s".formatted("(".repeat(600))))
                 .isEqualTo(600L);
+    }
+
+    @Test
+    void aTypeThatDoublesIsRefused() {
+        assertThat(admin.rows(typeThatDoubles(5))).hasSize(1);
+        assertThatThrownBy(() -> admin.run(typeThatDoubles(17))).hasMessageContaining("nest fewer rows");
+    }
+
+    private static String typeThatDoubles(int levels) {
+        return "SELECT row(x, x) x FROM (".repeat(levels) + "SELECT rand() x" + ")".repeat(levels);
+    }
+
+    /** The compiled form of each statement holds 20 MB of constants, so together they would be more than the heap. */
+    @Test
+    void whatTheEngineRemembersOfStatementsMakesRoomForOthers() {
+        for (int statement = 0; statement < 30; statement++) {
+            String searches = IntStream.range(20 * statement, 20 * statement + 20)
+                    .mapToObj("strpos(rpad('%d', 1000000, 'a'), CAST(n AS varchar))"::formatted)
+                    .collect(Collectors.joining(", "));
+            assertThat(admin.rows("SELECT " + searches + " FROM numbers WHERE n = 1"))
+                    .hasSize(1);
+        }
     }
 
     @Test

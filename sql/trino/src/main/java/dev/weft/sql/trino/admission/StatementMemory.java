@@ -2,6 +2,7 @@ package dev.weft.sql.trino.admission;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.QueuedStatementResource;
@@ -44,11 +45,20 @@ public final class StatementMemory {
             Provider<QueryManager> queries,
             Provider<SqlTaskManager> tasks,
             Provider<DispatchManager> dispatcher,
-            Provider<QueuedStatementResource> posted) {
+            Provider<QueuedStatementResource> posted,
+            HeapGuard heap) {
         this.dispatcher = dispatcher;
         this.posted = posted;
         this.tasks = tasks;
         this.queries = queries;
+        heap.beforeStopping(this::clearAllEnded);
+    }
+
+    /** A short text can have a large plan, since its constants are computed into it. */
+    private void clearAllEnded() {
+        TRACKER.get(queries.get()).getAllQueries().stream()
+                .filter(query -> query.isDone())
+                .forEach(query -> clear(query.getQueryId()));
     }
 
     boolean isKept(QueryId id) {

@@ -58,6 +58,7 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     @Override
     protected Analysis intercept(Statement statement, Function<Statement, Analysis> analyzer) {
         Analysis analysis = analyzer.apply(encloseValues(statement));
+        analysis.getTypes().values().forEach(new TypeSizes()::check);
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
         return analysis;
     }

@@ -7,7 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.Suppliers;
 import com.google.inject.Inject;
+import com.google.inject.Injector;
 import com.google.inject.Provider;
 import dev.weft.cluster.base.Heap;
 import io.airlift.log.Logger;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +44,7 @@ public final class HeapGuard {
     private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
 
     private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
+    private static final long CLEARING_SECONDS_MAX = 2;
     private static final long RECHECK_MILLIS = 20;
 
     private record Suspect(QueryId query, List<SplitAllocation> splits, long bytes) {
@@ -52,12 +56,20 @@ public final class HeapGuard {
     private final Set<SplitAllocation> splits = ConcurrentHashMap.newKeySet();
     private final Provider<SqlTaskManager> tasks;
     private final MemoryPool pool;
+    private final Supplier<EngineCaches> caches;
+    private volatile Runnable letGo = () -> {};
     private long lastStopNanos;
 
     @Inject
-    HeapGuard(Provider<SqlTaskManager> tasks, LocalMemoryManager memory) {
+    HeapGuard(Provider<SqlTaskManager> tasks, LocalMemoryManager memory, Injector trino) {
+        this.caches = Suppliers.memoize(() -> new EngineCaches(trino));
         this.tasks = tasks;
         this.pool = memory.getMemoryPool();
+    }
+
+    /** Names something more to do before any query is stopped, which frees memory that is only kept for convenience. */
+    public void beforeStopping(Runnable action) {
+        letGo = action;
     }
 
     public SplitAllocation watch(TaskId task, boolean ofClient) {
@@ -86,7 +98,10 @@ public final class HeapGuard {
      */
     public void checkPlanning(long allocatedBytes) {
         try {
-            if (allocatedBytes > Heap.BYTES / 2 && pool.getReservedBytes() < Heap.BYTES / 4 && Heap.isFull()) {
+            if (allocatedBytes > Heap.BYTES / 2
+                    && pool.getReservedBytes() < Heap.BYTES / 4
+                    && Heap.isCrowded()
+                    && liveBytesWithoutCaches() > Heap.LIVE_BYTES_MAX) {
                 throw tooLarge();
             }
             check();
@@ -116,7 +131,7 @@ public final class HeapGuard {
             pause();
             return Optional.empty();
         }
-        long live = Heap.liveBytes();
+        long live = liveBytesWithoutCaches();
         if (live <= Heap.LIVE_BYTES_MAX) {
             return Optional.empty();
         }
@@ -133,6 +148,29 @@ public final class HeapGuard {
         hungriest.splits().forEach(split -> split.stop(reason));
         lastStopNanos = System.nanoTime();
         return Optional.of(new Stop(hungriest, reason));
+    }
+
+    /** Empties the caches if the heap is full of something that the running queries have not counted. */
+    private long liveBytesWithoutCaches() {
+        long live = Heap.liveBytes();
+        long uncounted = live - pool.getReservedBytes() - pool.getReservedRevocableBytes();
+        if (uncounted <= Heap.BYTES / 2) {
+            return live;
+        }
+        clearCaches();
+        return Heap.liveBytes();
+    }
+
+    /** Another thread does it, since one that holds a cache's lock may be waiting for this guard. */
+    private void clearCaches() {
+        CompletableFuture.runAsync(
+                        () -> {
+                            letGo.run();
+                            caches.get().clear();
+                        },
+                        Thread::startVirtualThread)
+                .completeOnTimeout(null, CLEARING_SECONDS_MAX, SECONDS)
+                .join();
     }
 
     /** Finds the query that holds the most memory. The system's own queries, which feed training, are chosen last. */
