@@ -59,6 +59,23 @@ We then repeated it at 1e05189 on an idle virtual machine of eight cores, with `
 throughput kept 76% of its best, training 64% of its speed, and the lookups' p99 was up to 4.6 s. With three gateways that train, the figures were 70%, 44% and 2.0 s.
 [On 25 real machines](../docs/real-machines.md#too-many-analysts) the lookups met their target, and training did not. The cause was [what the quota did not see](analysts.md#what-the-quota-did-not-see), and that page has the runs since.
 
+## A fresh attack
+
+Someone who had written none of these defences attacked three guarded gateways of 3 GB for half an hour while a job trained, mostly as a user with no rights. The machine was shared, at a load of 35 to 210.
+Views, rights, assignments and session properties gave nothing away. Nor did endless queries, huge results, or joins that run on the gateway harm the job or lock others out. Every hole but the last was a short text that stands for much memory that no account holds.
+
+| Attack | What it did | Now |
+|---|---|---|
+| Thirty levels of `row(x, x)` | It could not be cancelled, and ended a gateway | [It is stopped, and types have a limit](stopping-queries.md#what-else-we-found) |
+| Constants of 20 MB, in 30 statements | Caches kept them, and the gateway refused queries until it was restarted | [The caches are emptied](full-heaps.md#what-the-engine-remembers) |
+| Errors that quote 15 MB | The history of queries kept them, with the same effect | `EngineObjects` shortens them as they are made |
+| Nine levels of `SELECT *, *, ...`, and views that each use the last twice | Collections of two seconds, four lost leaderships and three lost attempts | `AnalysisSize` counts columns and views as they come, against the budget for long statements |
+| Six recursive queries, each anchored on the last | Three lost leaderships and two lost attempts | `StatementSize` counts each step, also in views and in models' sources |
+| A dozen heavy analyses at once | The job left the gateway out as too slow, in a new attempt. We saw that once | Open. Planning is not held to the quota |
+
+We first let an analysis grow to the whole budget, a third of the heap. That still changed the leader, since a collection's pause goes by the number of objects and these are small. An analysis now counts four times its estimated size.
+The guard of the heap keeps a node alive, but acts too late to keep a leader. So each new way to make a large plan from a short text needs a term in the estimate, and we do not believe that we have found them all.
+
 ## What failed
 
 - **The 900 threads were not the load's.** Trino's pool for planning has 1,000 core threads, and so starts a new one for each task until it has them all. With admission in place a gateway still reached 1,600 threads, of which 950 were idle in that pool.

@@ -38,11 +38,16 @@ public final class CheckpointAgent implements ClassFileTransformer {
     private static final Set<String> OF_EVERY_OBJECT = Set.of("equals", "hashCode", "toString");
 
     public static void premain(String options, Instrumentation instrumentation) {
+        // A transformer cannot use a class while that class is itself being loaded, so this one is loaded first.
+        EngineObjects.includes("");
         instrumentation.addTransformer(new CheckpointAgent());
     }
 
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
+        if (name != null && EngineObjects.includes(name)) {
+            return EngineObjects.withCalls(name, code);
+        }
         if (name == null || !PreemptibleCode.includes(name.replace('/', '.'))) {
             return null;
         }

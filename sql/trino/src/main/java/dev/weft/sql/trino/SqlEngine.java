@@ -6,6 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.preempt.EngineObjects;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -15,6 +16,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.attach.CatalogStatements;
 import dev.weft.sql.trino.attach.Credentials;
@@ -110,6 +112,7 @@ public final class SqlEngine implements AutoCloseable {
                 .initialize());
 
         Checkpoint.install(engine.part(QueryInspector.class));
+        EngineObjects.onNewColumn(AnalysisSize::addColumn);
         SlowClients.guard(engine.part(HttpServer.class));
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())

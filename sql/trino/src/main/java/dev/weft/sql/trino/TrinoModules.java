@@ -237,6 +237,7 @@ final class TrinoModules {
         binder.bind(WeighPlans.class).in(Singleton.class);
         binder.bind(AbandonedQueryReaper.OfStatements.class).in(Singleton.class);
         binder.bind(StatementMemory.class).in(Singleton.class);
+        binder.bind(LongStatements.class).in(Singleton.class);
         binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
         // Trino's own pool starts a new thread for every task until it has a thousand. Admission bounds this one.
         binder.bind(ExecutorService.class)

@@ -30,7 +30,7 @@ public abstract class InterceptingAnalyzerFactory extends AnalyzerFactory {
         this.tracer = tracer;
     }
 
-    protected abstract Analysis intercept(Statement statement, Function<Statement, Analysis> analyzer);
+    protected abstract Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer);
 
     @Override
     public Analyzer createAnalyzer(
@@ -43,7 +43,7 @@ public abstract class InterceptingAnalyzerFactory extends AnalyzerFactory {
                 session, this, statementAnalyzers, parameters, parameterLookup, warnings, statistics, tracer, rewrite) {
             @Override
             public Analysis analyze(Statement statement, QueryType queryType) {
-                return intercept(statement, given -> super.analyze(given, queryType));
+                return intercept(session, statement, given -> super.analyze(given, queryType));
             }
         };
     }

@@ -274,6 +274,55 @@ final class HostileClientsTest {
     }
 
     @Test
+    void columnsThatMultiplyAreRefused() {
+        String tenfold = "SELECT *, *, *, *, *, *, *, *, *, * FROM (";
+        String counting = "SELECT count(*) FROM (%sSELECT 1%s)";
+        assertThat(admin.longValue(counting.formatted(tenfold.repeat(3), ")".repeat(3))))
+                .isEqualTo(1);
+        assertThatThrownBy(() -> admin.run(counting.formatted(tenfold.repeat(9), ")".repeat(9))))
+                .hasMessageContaining("Planning this statement would exceed");
+    }
+
+    @Test
+    void recursionsThatBuildOnEachOtherAreRefusedAlsoInAViewOrAModel() {
+        String recursions = IntStream.range(1, 9)
+                .mapToObj(each -> ", t%1$d(n) AS (SELECT n FROM t%2$d UNION ALL SELECT n + 1 FROM t%1$d WHERE n < 3)"
+                        .formatted(each, each - 1))
+                .collect(Collectors.joining("", "WITH RECURSIVE t0(n) AS (SELECT 1)", ""));
+        assertThat(admin.longValue(recursions + " SELECT count(*) FROM t1")).isEqualTo(3);
+        for (String form : List.of(
+                "%s",
+                "CREATE VIEW recursions AS %s", "CREATE MODEL recursions WITH (label = 'y') AS SELECT * FROM (%s)")) {
+            assertThatThrownBy(() -> admin.run(form.formatted(recursions + " SELECT n, n > 1 AS y FROM t8")))
+                    .hasMessageContaining("Planning this statement would exceed");
+        }
+    }
+
+    @Test
+    void aViewCountsOnceForEachUse() {
+        admin.execute("CREATE VIEW wordy AS SELECT 1 one WHERE length('%s') > 0".formatted("x".repeat(200_000)));
+        assertThat(admin.longValue("SELECT count(*) FROM wordy, wordy")).isEqualTo(1);
+        assertThatThrownBy(() -> admin.run("SELECT count(*) FROM wordy" + ", wordy".repeat(100)))
+                .hasMessageContaining("Planning this statement would exceed")
+                .hasMessageNotContaining("stored view");
+        admin.execute("DROP VIEW wordy");
+    }
+
+    /** The history of queries keeps each one's error, several times over. */
+    @Test
+    void errorsThatQuoteHugeValuesAreShortened() {
+        for (int round = 0; round < 3; round++) {
+            for (String failing : List.of("fail(%s)", "CAST(%s AS integer)")) {
+                String query = "SELECT %s FROM numbers WHERE n = 1"
+                        .formatted(failing.formatted("lpad('end', 4000000 + n, 'a')"));
+                assertThat(outcome("quoter", query).join())
+                        .hasSizeLessThan(21_000)
+                        .contains("a ... a", "aend");
+            }
+        }
+    }
+
+    @Test
     void oneUserCannotFillTheCatalog() {
         try (Sql hoarder = as("hoarder")) {
             hoarder.execute("CREATE SCHEMA hoard");

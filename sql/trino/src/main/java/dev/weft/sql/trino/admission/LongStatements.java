@@ -16,10 +16,13 @@ import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.StartTransaction;
+import io.trino.sql.tree.Statement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Shares a part of the gateway's heap among clients' long statements. Trino counts none of the memory that parsing and
@@ -37,6 +40,7 @@ public final class LongStatements extends QueryPreparer {
     private final Provider<DispatchManager> dispatcher;
     private final StatementMemory memory;
     private final Map<QueryId, Share> shares = new HashMap<>();
+    private final AtomicLong systemBytes = new AtomicLong();
     private final Admission admission;
     private final OpenTransactions transactions;
 
@@ -67,23 +71,75 @@ public final class LongStatements extends QueryPreparer {
         if (prepared.getStatement() instanceof StartTransaction) {
             transactions.requireRoom(session.getUser());
         }
-        long toPlan = StatementSize.ofTree(prepared.getStatement());
+        long toPlan = StatementSize.ofTree(prepared.getStatement(), session);
         if (toPlan > toParse) {
             reserve(session.getQueryId(), toPlan);
         }
         return prepared;
     }
 
+    /**
+     * Runs a statement's analysis, and enlarges its share if that outgrows it. It cannot wait for room, since it holds
+     * memory by then.
+     */
+    public <T> T analyze(Session session, Statement statement, Supplier<T> analysis) {
+        if (QueryOrigin.isSystem(session)) {
+            requireWithinBudget(StatementSize.ofTree(statement, session));
+            return analyzeForSystem(session, analysis);
+        }
+        return AnalysisSize.during(session, bytes -> enlarge(session.getQueryId(), bytes), analysis);
+    }
+
+    /** A model's source is a user's text too. Those have a budget apart, so that no client's statement can hold up a job. */
+    private <T> T analyzeForSystem(Session session, Supplier<T> analysis) {
+        AtomicLong own = new AtomicLong();
+        try {
+            return AnalysisSize.during(
+                    session,
+                    bytes -> {
+                        requireWithinBudget(bytes);
+                        if (systemBytes.addAndGet(bytes - own.getAndSet(bytes)) > BUDGET_BYTES) {
+                            throw noRoom();
+                        }
+                    },
+                    analysis);
+        } finally {
+            systemBytes.addAndGet(-own.get());
+        }
+    }
+
+    private synchronized void enlarge(QueryId query, long bytes) {
+        requireWithinBudget(bytes);
+        long held = bytesHeld();
+        long own = shares.containsKey(query) ? shares.get(query).bytes() : 0;
+        if (bytes > own) {
+            if (held - own + bytes > BUDGET_BYTES) {
+                throw noRoom();
+            }
+            shares.put(query, new Share(bytes, System.nanoTime()));
+        }
+    }
+
     private void reserve(QueryId query, long bytes) {
+        requireWithinBudget(bytes);
+        if (bytes > SHORT_BYTES) {
+            awaitRoom(query, bytes);
+        }
+    }
+
+    private static void requireWithinBudget(long bytes) {
         if (bytes > BUDGET_BYTES) {
             throw new TrinoException(
                     QUERY_TEXT_TOO_LARGE,
                     "Planning this statement would exceed the gateway's memory limit of %s; split it, or use weft load"
                             .formatted(succinctBytes(BUDGET_BYTES)));
         }
-        if (bytes > SHORT_BYTES) {
-            awaitRoom(query, bytes);
-        }
+    }
+
+    private static TrinoException noRoom() {
+        return new TrinoException(
+                QUERY_QUEUE_FULL,
+                "Too many long statements are running; nothing was changed, and the statement can be retried");
     }
 
     private synchronized void awaitRoom(QueryId query, long bytes) {
@@ -93,9 +149,7 @@ public final class LongStatements extends QueryPreparer {
         try {
             while (bytesHeld() + bytes > BUDGET_BYTES) {
                 if (System.nanoTime() - start > PATIENCE_NANOS) {
-                    throw new TrinoException(
-                            QUERY_QUEUE_FULL,
-                            "Too many long statements are running; nothing was changed, and the statement can be retried");
+                    throw noRoom();
                 }
                 admission.throwVerdict(query);
                 wait(RECHECK_MILLIS);

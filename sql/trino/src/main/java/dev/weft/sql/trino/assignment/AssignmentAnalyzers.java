@@ -3,9 +3,12 @@ package dev.weft.sql.trino.assignment;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
 import com.google.inject.Inject;
+import com.google.inject.Provider;
 import dev.weft.sql.tables.parquet.StoredType;
+import dev.weft.sql.trino.admission.LongStatements;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.opentelemetry.api.trace.Tracer;
+import io.trino.Session;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
@@ -40,24 +43,30 @@ import java.util.stream.IntStream;
 
 /**
  * Does the part of guarding assignments that needs a statement's syntax or its analysis. It prepares UPDATE and MERGE
- * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query.
+ * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query. Since every analysis passes here, it also has {@link LongStatements} count their memory.
  */
 public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     private static final PrivateField<Map<NodeRef<Table>, Query>> NAMED_QUERIES =
             PrivateField.of(Analysis.class, "namedQueries");
 
     private final TypeCoercion coercion;
+    private final Provider<LongStatements> memory;
 
     @Inject
     AssignmentAnalyzers(
-            StatementAnalyzerFactory statementAnalyzers, StatementRewrite rewrite, Tracer tracer, TypeManager types) {
+            StatementAnalyzerFactory statementAnalyzers,
+            StatementRewrite rewrite,
+            Tracer tracer,
+            TypeManager types,
+            Provider<LongStatements> memory) {
         super(statementAnalyzers, rewrite, tracer);
+        this.memory = memory;
         coercion = new TypeCoercion(types::getType);
     }
 
     @Override
-    protected Analysis intercept(Statement statement, Function<Statement, Analysis> analyzer) {
-        Analysis analysis = analyzer.apply(encloseValues(statement));
+    protected Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
+        Analysis analysis = memory.get().analyze(session, statement, () -> analyzer.apply(encloseValues(statement)));
         analysis.getTypes().values().forEach(new TypeSizes()::check);
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
         return analysis;

@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.language.Cancellation;
 import dev.weft.language.syntax.ParserCache;
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.heap.HeapGuard;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
@@ -50,7 +51,7 @@ public final class Dialect extends SqlParser {
         Runnable outer = Cancellation.current();
         HeapGuard guard = heap.get();
         Deadline deadline = Deadline.after(PARSING_TIME_MAX);
-        return Cancellation.during(
+        Statement parsed = Cancellation.during(
                 () -> {
                     outer.run();
                     Checkpoint.pass();
@@ -62,12 +63,15 @@ public final class Dialect extends SqlParser {
                     }
                 },
                 parse);
+        AnalysisSize.addTree(parsed);
+        return parsed;
     }
 
     private String translate(String sql) {
         // A view is parsed for each use, and views of views can have millions of uses.
         heap.get().check();
         Checkpoint.pass();
+        AnalysisSize.addText(sql);
         Nesting.check(sql);
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;

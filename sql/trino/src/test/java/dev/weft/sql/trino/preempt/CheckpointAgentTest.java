@@ -32,7 +32,10 @@ final class CheckpointAgentTest {
                 if (ClassFile.of().parse(code).majorVersion() >= ClassFile.JAVA_7_VERSION) {
                     assertThat(ClassFile.of().verify(code)).as(type.getName()).isEmpty();
                 }
-                changed.add(type.getPackageName());
+                // The report of a failure gets a call that shortens it, and no checkpoint.
+                if (!type.getName().equals("io.trino.execution.ExecutionFailureInfo")) {
+                    changed.add(type.getPackageName());
+                }
             }
         }
         // A new release of Trino may move code out of the packages that the agent knows.
