@@ -41,7 +41,7 @@ Only lookups, which are mostly planning, may have become dearer: by 9% in this r
 - **`PERMUTE` of twelve labels ended a node,** since a row pattern is spelled out while its task is planned, where nothing counts memory. The checkpoints now [look at the heap](full-heaps.md) too, which needed no limit on patterns.
 - **An endless row was never held to the quota.** A turn was classed as brief when it began, and brief work leaves the reserve for long work untouched. So the turn was paused, for no time at all. An earlier try at pausing loops had been withdrawn for that
   reason, as we now think, without our knowing it. The class is now decided at each charge.
-- **A fresh attack found a type that doubles,** thirty levels of `row(x, x)`. It recurs through `equals`, under a cache, where at first nothing was ever stopped. Types that survive analysis now also have a limit, since they are written out for each task.
+- **A fresh attack found a type that doubles,** thirty levels of `row(x, x)`. It recurs through `equals`, under a cache, where at first nothing was ever stopped. Types now also have a limit. It was first checked after analysis, but 24 levels changed the leader before that, so it is checked as each type is made.
 
 Of 50 hostile queries, each that did not end by itself stopped within 1.6 s of being killed, on a machine with a load of 60. `HostileClientsTest` keeps one of each kind.
 

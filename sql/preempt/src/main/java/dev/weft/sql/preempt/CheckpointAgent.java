@@ -46,7 +46,9 @@ public final class CheckpointAgent implements ClassFileTransformer {
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
         if (name != null && EngineObjects.includes(name)) {
-            return EngineObjects.withCalls(name, code);
+            byte[] checked =
+                    PreemptibleCode.includes(name.replace('/', '.')) ? withCheckpoints(code, CHECKPOINT) : null;
+            return EngineObjects.withCalls(name, checked == null ? code : checked);
         }
         if (name == null || !PreemptibleCode.includes(name.replace('/', '.'))) {
             return null;

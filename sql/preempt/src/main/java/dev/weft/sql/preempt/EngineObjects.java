@@ -1,7 +1,9 @@
 package dev.weft.sql.preempt;
 
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -16,14 +18,16 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * Bounds two kinds of the engine's objects as they are made, by calls that {@link CheckpointAgent} puts into their
- * constructors. A {@link Checkpoint} would come too late for them: an analysis can multiply its columns until each collection
+ * Bounds three kinds of the engine's objects as they are made, by calls that {@link CheckpointAgent} puts into their
+ * constructors. A {@link Checkpoint} would come too late for them: an analysis can multiply its columns or the parts of a type until each collection
  * takes seconds, and an error, which may quote a huge value, outlives its query.
  */
 public final class EngineObjects {
     private static final String COLUMN = "io/trino/sql/analyzer/Field";
+    private static final String TYPE = "io/trino/spi/type/TypeDescriptor";
 
     /** These lose the middle of a long message, and a cause that has one. */
     private static final Set<String> ERRORS =
@@ -35,7 +39,18 @@ public final class EngineObjects {
 
     private static volatile Runnable columnCounter = () -> {};
 
+    private static volatile Consumer<Object> typeCheck = _ -> {};
+
     private EngineObjects() {}
+
+    /** The check is given each new type's descriptor, and may throw. */
+    public static void onNewType(Consumer<Object> check) {
+        typeCheck = check;
+    }
+
+    public static void checkType(Object descriptor) {
+        typeCheck.accept(descriptor);
+    }
 
     /** The counter runs on the thread that makes the column, and may throw. */
     public static void onNewColumn(Runnable counter) {
@@ -63,7 +78,7 @@ public final class EngineObjects {
     }
 
     static boolean includes(String internalName) {
-        return COLUMN.equals(internalName) || ERRORS.contains(internalName);
+        return COLUMN.equals(internalName) || TYPE.equals(internalName) || ERRORS.contains(internalName);
     }
 
     static byte[] withCalls(String internalName, byte[] code) {
@@ -72,7 +87,7 @@ public final class EngineObjects {
             if (element instanceof MethodModel method && method.methodName().equalsString(INIT_NAME)) {
                 CodeTransform calls = ERRORS.contains(internalName)
                         ? new Shortening(method.methodTypeSymbol())
-                        : EngineObjects::count;
+                        : TYPE.equals(internalName) ? EngineObjects::check : EngineObjects::count;
                 builder.transformMethod(method, MethodTransform.transformingCode(calls));
             } else {
                 builder.with(element);
@@ -84,6 +99,13 @@ public final class EngineObjects {
     private static void count(CodeBuilder code, CodeElement element) {
         if (element instanceof ReturnInstruction) {
             code.invokestatic(SELF, "countColumn", MTD_void);
+        }
+        code.with(element);
+    }
+
+    private static void check(CodeBuilder code, CodeElement element) {
+        if (element instanceof ReturnInstruction) {
+            code.aload(0).invokestatic(SELF, "checkType", MethodTypeDesc.of(CD_void, CD_Object));
         }
         code.with(element);
     }

@@ -30,6 +30,7 @@ import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.preempt.QueryInspector;
+import dev.weft.sql.trino.preempt.TypeSizes;
 import dev.weft.sql.trino.task.host.TaskService;
 import dev.weft.sql.trino.task.placed.RunningTasks;
 import dev.weft.sql.trino.web.SlowClients;
@@ -51,6 +52,7 @@ import io.trino.metadata.SessionPropertyManager;
 import io.trino.security.AccessControlManager;
 import io.trino.server.PluginInstaller;
 import io.trino.server.StartupStatus;
+import io.trino.spi.type.TypeDescriptor;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -113,6 +115,7 @@ public final class SqlEngine implements AutoCloseable {
 
         Checkpoint.install(engine.part(QueryInspector.class));
         EngineObjects.onNewColumn(AnalysisSize::addColumn);
+        EngineObjects.onNewType(type -> TypeSizes.check((TypeDescriptor) type));
         SlowClients.guard(engine.part(HttpServer.class));
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())

@@ -148,7 +148,6 @@ final class HostileClientsTest {
                 "SELECT max(CAST(rpad('0.', 9000000 + n, '9') AS decimal(38, 2))) FROM numbers",
                 "SELECT count(*) FROM (SELECT a.n FROM numbers a, numbers b WHERE b.n <= 30)"
                         + " MATCH_RECOGNIZE (ORDER BY n MEASURES count(*) AS c PATTERN (A* B) DEFINE B AS n < 0)",
-                "SELECT typeof(x) IS NULL FROM (" + typeThatDoubles(30) + ")",
                 "SELECT * FROM (VALUES " + search.formatted("random(2)") + ")",
                 "CALL system.runtime.kill_query(CAST(" + search.formatted("0") + " AS varchar), '')");
     }
@@ -241,6 +240,13 @@ final class HostileClientsTest {
     void aTypeThatDoublesIsRefused() {
         assertThat(admin.rows(typeThatDoubles(5))).hasSize(1);
         assertThatThrownBy(() -> admin.run(typeThatDoubles(17))).hasMessageContaining("nest fewer rows");
+        for (String use : List.of("typeof(x) IS NULL", "x + 1")) {
+            for (int levels : List.of(24, 30)) {
+                assertThatThrownBy(() -> admin.run("SELECT %s FROM (%s)".formatted(use, typeThatDoubles(levels))))
+                        .hasMessageContaining("nest fewer rows");
+            }
+        }
+        awaitIdleThreads();
     }
 
     private static String typeThatDoubles(int levels) {

@@ -67,7 +67,6 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     @Override
     protected Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
         Analysis analysis = memory.get().analyze(session, statement, () -> analyzer.apply(encloseValues(statement)));
-        analysis.getTypes().values().forEach(new TypeSizes()::check);
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
         return analysis;
     }
