@@ -56,7 +56,13 @@ falls from 1.37 s to 0.5 s. But two things take the gain away, and a replay of s
 - **The slow node pays for the move, with its slow links.** A strip's weights go out and its gradient is handed on, in float32. That is 0.3 s of the remaining 0.43.
 
 The trial flatters the idea, too: work is a fluid, any node of a layer can take any other's, planning is free, and the speeds are known 0.7 s after they hold. So 2% is a bound, for a design that would give each
-part of the batch its own schedule. It would be worth another look only together with a shorter round trip.
+part of the batch its own schedule.
+We tried it again once [the round trip was shorter](round-trip.md), with the same trial carried over to 19aa53d, on `full` in mixed precision at 150 GFLOP/s. The verdict stands.
+
+| Seconds an iteration (slowest node, round trip) | No moves | Three moves | Three moves, if they were free |
+|---|--:|--:|--:|
+| Nodes of one core | 10.35 (2.44, 0.50) | 10.22 (1.04, 1.67) | 9.70 (0.84, 1.42) |
+| Nodes of four cores | 3.31 (0.77, 0.59) | 3.33 (0.38, 0.97) | 3.16 (0.31, 0.89) |
 
 ### Why tapering loses
 
