@@ -74,7 +74,7 @@ stays hidden, which on `quarter` leaves 760 of a node's 1,100 messages.
 ## What it gained
 
 Over the whole statement, in [three runs each](../docs/real-machines.md#mixed-precision-against-the-first-release), mixed precision was 1.24 times as fast as the first release on 100 machines of one core, and 1.35 times on 25 of four.
-The targets were 1.4 and 1.45. The bytes fell to 45%, but the links' time only to 63%, since each message has a price of its own. And the wait for the slowest node hardly changed. We had also hoped for 1.15 times in float32,
+The targets were 1.4 and 1.45. With [two chains](round-trip.md), later runs gave 1.25 and 1.37, and 1.34 on 400 machines against a target of 1.7. The bytes fell to 45%, but the links' time only to 63%, since each message has a price of its own. And the wait for the slowest node hardly changed. We had also hoped for 1.15 times in float32,
 from reading ahead, wider pieces and calmer shifting. Each had won a few percent in its own trial, and together they gave 1.01 to 1.02, which is within the noise.
 
 ## Does it learn as well?

@@ -24,6 +24,11 @@ node of an iteration typically pays 2.4 s for the bytes that cost the luckiest 0
 | `quarter`, mixed, shifting as 93ebad7 does, in a process's first job | 8.0 | 7.0 | **-13%** |
 | 25 machines of four cores, mixed | 1.87 to 2.01 | 1.91 | -5 to +2% |
 | The same in float32 | 2.33 to 2.42 | 2.48 | +2 to +6% |
+| `quarter`, mixed, 38843a5, a peak of 152 a core | 10.4 to 10.8 | 8.8 | **-17%** |
+| `full`, mixed, 38843a5, a peak of 156 | 13.3 | 10.4 | **-22%** |
+
+The last two rows are true forecasts, made before the runs, and they miss the aim of 10%. The hosts were busier than those of the record: on `full`, the links took 2.6 s where the simulator
+gave 1.9, the slowest node 3.3 against 2.4, and the round trip 1.4 against 0.5. So read its gains as upper bounds for such machines.
 
 The third to the sixth rows are the runs that the record was taken from, so they test the model of the pipeline and not that of the machines. On noisier machines,
 an hour later, `quarter` took 8.1 to 8.6 s where the simulator says 6.9. It knows nothing of compilers, commits or a job's start.
