@@ -70,8 +70,12 @@ final class Backups {
     /** Tries the backups that took longest, since a fault most likely hit those, and some that broke off. */
     void restore(List<Statement> tableReads, Model anyModel) {
         copies.sort(Comparator.comparingLong(copy -> copy.start() - copy.end()));
-        try (var fresh =
-                LocalCluster.of(breaksRestores ? 3 : 2).gateways(1).threads(2).start()) {
+        // What this cluster says is judged as the word of the original, so it must make no third copies of its own.
+        try (var fresh = LocalCluster.of(breaksRestores ? 3 : 2)
+                .gateways(1)
+                .threads(2)
+                .javaOptions("-Dweft.safekeeping-seconds=86400")
+                .start()) {
             var gateway = new Gateway("restored", fresh.server(0), Optional.empty());
             Stream.of(true, false)
                     .flatMap(interrupted -> copies.stream()
