@@ -3,7 +3,7 @@
 `weft faults` ([guarantees](../docs/guarantees.md)) first judged 517 faults on real processes: 421 on one machine and 96 in two
 runs on 13 real ones. No data was lost, no bit differed, no version went backwards and no minority committed. It
 found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), run again on [what was then the final code](#the-check-of-the-final-code), and
-[extended once more](#the-third-extension) for [the last check](#the-last-check).
+[extended once more](#the-third-extension) for [the last check](#the-last-check) of the first release. [The check of the second](#the-check-of-the-second-release) is the latest.
 
 ## Design
 
@@ -379,11 +379,74 @@ The next commit came at most 7.5 s after a kill, 15.6 s after a pause, 14.2 s af
 Three planted bugs were run again. Two were caught at once. `one-copy` was missed at first: a restore now checks for two copies, and that hung the run without faults before the checker had seen
 a version. The patch now disables that check too, and is caught.
 
+## The check of the second release
+
+A reader who had written none of the code compared the brief, [guarantees](../docs/guarantees.md), [versions](../docs/versions.md) and [many users](../docs/analysts.md) with the 22 rules.
+The five promises, and those of tags, publishing, restores and clones, each have a rule. Of the promises to analysts, only those about failures do: fair queues, training's share of the cores, the limits on
+hostile clients and the two seconds in which a cancelled query stops rest on `SharingTest`, `LimitsTest` and `HostileClientsTest`. No rule counts the versions that `keep_jobs` keeps, or trains a clone.
+
+What lacked was workloads, since every model had been one small standard network in float32. So the checker gained options, and no rule or default changed:
+
+- **`--with`, `--width` for each layer, `--keys`, `--program` and `--threads`** reach two chains, the provisional update, divided lookups, a hand-written program and shared products.
+- **`--layouts`** gives each round another layout, while the run without faults multiplies by zeros too. So `SAME_BITS` also judges the skipping of zeros, and each layout's messages.
+- **`--imports`** starts every round from another model's weights. An import that was confirmed and then lost would leave random ones, and so other bits.
+- **`--break-restores`** kills each of three nodes in turn, once a file of a restore has reached it.
+- **`--joins`** reads the tables through a join of each with itself. Its first form, in the seeds up to 1050106, grouped its rows, and the tasks showed that it therefore ran on all workers and not on the gateway. The client now counts.
+
+All runs were on one shared machine, up to three at a time on 20 cores. In the commands, `MIXED` is `--with "precision = 'mixed'"`, `PROVISIONAL` is `--with 'provisional_update = true'`,
+`CHAINS` is `--threads 2 --width 256,4400,256 --batch-size 256`, and `BAGS` is `--embed --keys 32 --with 'embedding_size = 128' --with 'residual = true'`. A commit is the system's.
+
+| Commit | Seed | `weft faults` with | Statements | Faults | Load average | Outcome |
+|---|---|---|--:|--:|---|---|
+| 19aa53d | 1050101 | `--nodes 6 --embed --releases --chores --backups --seconds 420` | 5,106 | 6 | 41-223 | **The checker crashed** in its last restores, on a view. The record up to there keeps every rule, but has no last count of files |
+| 19aa53d | 1050102 | `--nodes 5 --threads 2 --width 256,4400,384 --batch-size 256 --iterations 60 --commit-every 5 MIXED --layouts --imports --joins --seconds 420`, kinds A | 3,721 | 14 | 41-223 | All 22 kept |
+| 19aa53d | 1050103 | `--nodes 5 --program --width 256 --iterations 105 --commit-every 7 MIXED PROVISIONAL --layouts --joins --backups --seconds 420` | 4,846 | 14 | 41-223 | All kept |
+| 66495dd | 1050104 | `--nodes 5 --threads 3 BAGS MIXED --with 'clip_norm = 1' --width 640 --iterations 60 --commit-every 5 --layouts --imports --joins --releases --backups --break-restores --seconds 600` | 12,152 | 33 | 44-166 | All kept |
+| 66495dd | 1050105 | `--nodes 6 --threads 2 --width 384,4400,256 --batch-size 256 --iterations 63 --commit-every 3 MIXED PROVISIONAL --layouts --joins --seconds 600`, kinds B | 8,661 | 57 | 54-166 | All kept |
+| 66495dd | 1050106 | `--nodes 4 CHAINS --iterations 40 --commit-every 2 MIXED --layouts --imports --seconds 600 --storms 0.7 --kinds power-loss,power-loss-all,flipped-files` | 7,549 | 30 | 54-166 | All kept, through 21 losses of power and 9 corruptions |
+| b1cb820 | 1050107 | `--nodes 5 --threads 2 --guarded --program --width 640,384,256 --batch-size 256 --iterations 90 --commit-every 3 PROVISIONAL --with "optimizer = 'momentum'" --layouts --imports --joins --chores --seconds 660` | 11,366 | 36 | 44-191 | All kept |
+| b1cb820 | 1050108 | `--nodes 6 --embed MIXED --releases --chores --backups --break-restores --joins --imports --iterations 200 --seconds 660`, kinds C, third copies every second | 13,801 | 37 | 34-191 | **`TWO_COPIES` broken** once, by the checker's mistake |
+| b1cb820 | 1050109 | `--nodes 4 --memory 1G --width 1500,4400,1500 --iterations 12 --commit-every 3 MIXED --joins --seconds 540`, which is short of memory | 5,864 | 40 | 57-191 | All kept |
+| ae2af39 | 1050110 | `--nodes 6 --dedicated CHAINS --iterations 60 --commit-every 3 MIXED PROVISIONAL --layouts --joins --seconds 270`, kinds D | 12,106 | 27 | 23-41 | All kept |
+| ae2af39 | 1050108 | As above, with the checker mended | 10,243 | 28 | 28-240 | All kept |
+| ae2af39 | 1050201 | `--nodes 5 CHAINS --iterations 60 --commit-every 3 MIXED PROVISIONAL --layouts --imports --joins --seconds 660` | 12,800 | 36 | 28-240 | All kept |
+| ae2af39 | 1050202 | `--nodes 5 --threads 2 --guarded BAGS --width 256 --iterations 60 --commit-every 5 --layouts --joins --releases --chores --seconds 660` | 13,682 | 41 | 8-240 | All kept |
+
+The last four ran after the release's last fixes, and the last three beside the whole test suite. In all, 399 faults under 121,897 statements showed no bug in the system.
+
+The kinds were, for A: `power-loss,power-loss-all,flipped-files,wiped-disk,old-disk,failing-disk,kill-worker,kill-leader,pause,cut-node,packet-loss`, of which no loss of power was drawn. For B:
+`flipped-files,full-disk,kill-worker,pause,pause-leader,slow-node,cut-node,cut-leader,cut-minority,squeeze-gateways,one-way,one-link,flapping,packet-loss,overload,hostile-clients`. For C:
+`full-disk,failing-disk,full-disk-leader,failing-disk-leader,flipped-files,flipped-catalog,wiped-disk,mislaid-disk,drain,power-loss,power-loss-in-transfer,recover,recover-behind,pause,cut-node`. For D:
+`hostile-clients,overload,pause,pause-long,cut-node,kill-worker,power-loss`.
+
+**The checker's two mistakes.** It emptied a restored cluster with `DROP TABLE`, which fails on the view of `--releases`; the two options had never been joined. And in seed 1050108 it found a version "on 2 disks, not 3".
+The cluster under test had said two copies in all 129 reads of that version. The one claim of three came from the *restored* cluster, which `--break-restores` had given a third node, and which had made a third copy of its own.
+Without the restored cluster's lists of versions, the same record keeps every rule. That cluster now makes no third copies, and the rule is unchanged.
+
+Of 121 imports, 47 overlapped a fault and 23 failed; every round still had the right bits. Nine restores met a kill. The six that lost a worker finished. The three that lost the gateway said to restore again, and what was then read kept every rule.
+
+The simulations also ran new seeds from 1050000, and all passed: 1,000 schedules of the store at 66495dd, and 500 of each of training's two kinds at b1cb820.
+
+**The targets for speed were missed six times** after a fault on one node. All other such waits were within them: at most 14.4 s for a commit after a kill, 12.4 s after a pause, and 11.9 s after a cut.
+
+| Seed | Fault | Seconds without a commit | Without a read | Load average | Cause |
+|---|---|--:|--:|--:|---|
+| 1050102 | `wiped-disk` | **17.7** | **14.0** | 190 | Not traced |
+| 1050103 | `old-disk` | **38.0** | 5.8 | 161 | Not traced |
+| 1050106 | `power-loss` | **23.8** | 6.1 | 139 | No job was running. The next `TRAIN` went to the gateway that was starting, and took 25 s |
+| 1050107 | `flapping` | 6.4 | **12.0** | 128 | Reads took up to 16 s, while a worker came and went for 10 s |
+| 1050108, mended | `full-disk-leader` | 4.2 | **11.2** | 33 | Not traced |
+| 1050202 | `flapping` | 7.2 | **10.2** | 219 | Not traced. The first campaign saw 11.1 s, so this is probably not only the load |
+
+After storms and recoveries, a commit took up to 85 s and a read up to 113 s, which includes the wait at gateways that had been restarted. One of those took 165 s to be well, at a load average of 190. On quiet cores a lone gateway starts in 7.8 to 8.1 s, and in 7.1 to 7.5 s without
+[the checkpoints in loops](stopping-queries.md). The one run at a load below 50, seed 1050110, waited at most 8.3 s for a commit and 4.9 s for a read.
+
 ## Not covered
 
 - The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
-- Losing both copies, writes to attached catalogs, and queries that fill the heap. Imports and hand-written programs were under faults only in the script above.
-- Mixed precision under power loss or damaged disks, and a pause that a job waits out for more than 4 s.
+- Losing both copies, writes to attached catalogs, and queries that fill the heap.
+- A pause that a job waits out for more than 4 s, and a loss of power during `weft restore`.
+- The second release on real machines with the options above, and with the planted bugs, of which only the patches were checked.
 - Whether one statement reads two tables at the same moment.
 - On real machines: five or dedicated gateways, recoveries, drains and damaged disks.
 - `DELETES_KEPT` and `SPACE_RETURNS` have failed only on doctored records.

@@ -65,6 +65,16 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The checker uses first sightings in place of commit times | **As strict** for every earlier kind of fault: it does so only in runs with clock jumps |
 | The simulation's referee hears of a commit only if the catalog changed | **As strict.** A resent transaction changes nothing; one that was applied twice would change the catalog, and be judged |
 | The referee does not read a segment of the loss history whose every copy the saboteur destroyed | **As strict** for all that can be read: weights and the other segments are still checked in full. It marks a limit of the system: such losses are not computed again |
+| The two simulations moved to one simulator (dcbb96a) | **As strict.** Seeds, numbers of schedules, faults, workloads and assertions are the same. The store's disk no longer refuses a killed process's changes, and need not: such a thread now never runs again. The store's seeds give [other schedules](simulation.md) than before |
+| The rarest planted bug of the store, a pin older than the collector's last question, fell from 1 to 0 in 300 schedules, and got `SnapshotPinsTest` (7a75b48) | **Stricter.** The reviewer removed that safeguard: the new test failed, and so did one of 1,000 new schedules, which passes with the safeguard. At such a rate the suite's 60 schedules were never likely to meet it |
+| The simulated store answers that it has no report of another node, where it threw (0ed47c9) | **As strict.** The store had begun to ask. But so this simulation never passes over a bad disk; `TroubledNodesTest` and `weft faults` do |
+| `PlannerTest`, a residual plan on the rack, after it had failed: its time is bounded against the plain plan's, in place of its busiest node against its mean (3e1d0c7) | **As strict about time, but evenness is no longer asserted.** It is no fault test. The reason given is true: in float32 the mean node went from 7.79 to 7.17 s and the busiest from 7.99 to 8.04 s, so the old bound of 1.1 met 1.12. When it was written, that bound allowed 8.57 s in float32 and 6.56 s in mixed precision; the new ones allow 8.28 and 6.42 s. With the stream left unrounded, the new test fails (1.194 against 1.19) and the old would pass. The busiest node's bytes are still bounded, for 400 and 1,000 nodes |
+| `HostileClientsTest` no longer expects a long `strpos` to be refused (de0aa6a) | **Stricter.** That limit was removed on purpose, and a far longer search must now stop when it is killed. Eight more spinning queries and one more kind of thread are watched |
+| `EncryptedLinkTest` damages a stream in seven ways in place of two (b4d2388) | **Stricter.** It demands exactly the records before the damage, where any prefix passed. It forgives only the two bytes of a header that TLS 1.3 ignores |
+| `ExecutorTest`: odd seeds of the keyed cases expect 2,000 keys in an example | **As strict.** The bits must still be the reference's, now also with divided lookups. Even seeds are as they were |
+| The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
+
+From 16940ab to ae2af39, no other fault test had a limit, a timing, a workload or a seed changed. The others only gained cases.
 
 ## A profile that went missing
 
