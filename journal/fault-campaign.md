@@ -435,7 +435,7 @@ The simulations also ran new seeds from 1050000, and all passed: 1,000 schedules
 | 1050103 | `old-disk` | **38.0** | 5.8 | 161 | Not traced |
 | 1050106 | `power-loss` | **23.8** | 6.1 | 139 | No job was running. The next `TRAIN` went to the gateway that was starting, and took 25 s |
 | 1050107 | `flapping` | 6.4 | **12.0** | 128 | Reads took up to 16 s, while a worker came and went for 10 s |
-| 1050108, mended | `full-disk-leader` | 4.2 | **11.2** | 33 | Not traced |
+| 1050108, mended | `full-disk-leader` | 4.2 | **11.2** | 33, rising to 133 | All reads slowed as the test suite started |
 | 1050202 | `flapping` | 7.2 | **10.2** | 219 | Not traced. The first campaign saw 11.1 s, so this is probably not only the load |
 
 After storms and recoveries, a commit took up to 85 s and a read up to 113 s, which includes the wait at gateways that had been restarted. One of those took 165 s to be well, at a load average of 190. On quiet cores a lone gateway starts in 7.8 to 8.1 s, and in 7.1 to 7.5 s without
