@@ -104,7 +104,12 @@ after its seventh death the worker was barred for 21 minutes. They now lapse aft
 ## A long night
 
 [`weft bench night`](../docs/benchmarks.md#a-long-night) makes such a run repeatable. During its first run (8a771ee) we took the JVM's own account of two gateways' memory every five minutes, and counted one's live objects twice, 37 minutes apart.
-The creep has three parts, and each has a bound.
+
+**That run failed three of its checks.** The resident memory of the two nodes that were never restarted grew by 2.9 and 1.8 MB a minute, against a limit of 0.5, and the disks grew by 0.97 MB a minute, of which
+appends explain 0.37. We have not looked into the disks. Through 29 faults, every fingerprint that was compared equalled the quiet run's, threads and open files stayed flat, and none of 14,438 checked answers was wrong.
+Eight appends lost their gateway and got no answer.
+
+The creep of memory has three parts, and each has a bound.
 
 | Part | What we saw | Its bound |
 |---|---|---|
