@@ -78,16 +78,10 @@ public final class Products {
      * the sums which they continue are those of earlier terms. An operand with an infinity or a NaN is returned as it is, since zero times that is NaN.
      */
     public static Packed skippingZeros(Packed right) {
-        for (int k = 0; k < right.inner(); k += Packing.DEPTH) {
-            // A last panel that is not full is always left to the dense kernels, and has rubbish in it.
-            int panels = right.outer() / Packing.PANEL;
-            int values = Math.min(Packing.DEPTH, right.inner() - k) * Packing.PANEL;
-            MemorySegment slab = right.data().asSlice(Packing.rightOffset(right.inner(), right.outer(), k, 0));
-            if (!Folds.allFinite(new Matrix(slab, panels, values, values))) {
-                return right;
-            }
-        }
-        return new Packed(right.data(), right.outer(), right.inner(), right.side(), true);
+        // The order of the values does not matter here, and the last panel is padded with zeros.
+        int paddedCols = Math.ceilDiv(right.outer(), Packing.PANEL) * Packing.PANEL;
+        boolean finite = Folds.allFinite(new Matrix(right.data(), right.inner(), paddedCols, paddedCols));
+        return new Packed(right.data(), right.outer(), right.inner(), right.side(), finite);
     }
 
     /**
