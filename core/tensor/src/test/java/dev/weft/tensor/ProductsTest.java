@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
+import dev.weft.tensor.sparse.SparseProducts;
+import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.tensor.sparse.SparseWindow;
 import java.lang.foreign.ValueLayout;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -138,6 +141,12 @@ final class ProductsTest {
         Matrix c = Samples.rubbish(9, 150);
         continueSkippingZeros(a, b, Span.of(k), c, new Summation(8));
         assertBits(c, (_, _) -> 0);
+
+        var firstRow = new SparseRows(new int[] {0, 2}, new long[] {0, 1}, new float[] {least, next});
+        Matrix ofSparse = Samples.rubbish(1, 150);
+        SparseProducts.multiply(
+                new SparseWindow(firstRow, Rect.of(1, k)), false, b, ofSparse, false, new Summation(8), 0);
+        assertBits(ofSparse, (_, _) -> 0);
     }
 
     private static void continueSkippingZeros(Matrix a, Matrix b, Span terms, Matrix c, Summation summation) {

@@ -140,6 +140,7 @@ public final class SparseProducts {
     }
 
     private static void round(Summation summation, long sums, int cols) {
+        // Adding +0 turns a sum that was rounded to -0 into +0, as in the dense kernels.
         int unit = 1 << (Summation.FLOAT32_BITS - summation.bits());
         long bytes = (long) cols * Float.BYTES;
         long at = 0;
@@ -147,10 +148,13 @@ public final class SparseProducts {
             IntVector.fromMemorySegment(INTS, ALL, sums + at, ORDER)
                     .add(unit / 2)
                     .and(-unit)
+                    .reinterpretAsFloats()
+                    .add(0f)
                     .intoMemorySegment(ALL, sums + at, ORDER);
         }
         for (; at < bytes; at += Float.BYTES) {
-            ALL.set(Raw.INT, sums + at, (ALL.get(Raw.INT, sums + at) + unit / 2) & -unit);
+            int rounded = (ALL.get(Raw.INT, sums + at) + unit / 2) & -unit;
+            Raw.setFloat(sums + at, Float.intBitsToFloat(rounded) + 0f);
         }
     }
 
