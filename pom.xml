@@ -23,6 +23,7 @@
     <module>sql/preempt</module>
     <module>sql/trino</module>
     <module>server</module>
+    <module>testing/known-bugs</module>
     <module>testing/testkit</module>
     <module>testing/simulation</module>
     <module>testing/harness</module>
@@ -73,6 +74,12 @@
         <groupId>dev.weft</groupId>
         <artifactId>weft-cluster</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-known-bugs</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.weft</groupId>

@@ -60,5 +60,9 @@
       <artifactId>pcollections</artifactId>
       <version>4.0.2</version>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -54,5 +54,9 @@
       <version>1.6.30</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

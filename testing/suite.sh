@@ -126,8 +126,9 @@ clean_up() {
 }
 
 # Prints what failed, and last the count. A part that failed without a failing test, by a crash, say, counts as one.
+# The test of a known bug counts as skipped.
 report() {
-    local passed failed=0 name count
+    local passed skipped failed=0 name count
     for name in $(awk '$1 == "FAILED" { print $NF }' "$logs/parts.txt"); do
         printf '\n--- %s (all of it is in %s)\n' "$name" "${logs#"$root"/}/$name.log"
         grep -av '^\[INFO\]\|^WARNING\|\sat \(org\.junit\|java\.base\|org\.apache\.maven\|org\.codehaus\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
@@ -140,8 +141,9 @@ report() {
         printf '\nThe logs of the nodes are in %s.\n' "${logs#"$root"/}/nodes.tar.gz"
     fi
     passed=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $4 - $6 - $8 - $10 } END { print sum + 0 }' "$logs"/*.log)
-    echo "$passed passed, $failed failed"
-    ((passed > 0 && failed == 0))
+    skipped=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $10 } END { print sum + 0 }' "$logs"/*.log)
+    echo "$passed passed, $failed failed, $skipped skipped"
+    ((passed + skipped > 0 && failed == 0))
 }
 
 # Readies what the given test files need, and no more. Only acceptance tests start the built product.

@@ -74,5 +74,9 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -78,6 +78,10 @@
       <version>1.4.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
