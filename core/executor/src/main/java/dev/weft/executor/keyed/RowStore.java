@@ -1,9 +1,9 @@
 package dev.weft.executor.keyed;
 
+import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.executor.memory.RowMemory;
 import dev.weft.tensor.Matrix;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +23,6 @@ final class RowStore {
     private static final long LOW_HALF = 0xFFFF_FFFFL;
 
     private final RowMemory memory;
-    private final int width;
     private final long rowBytes;
     private final int chunkBits;
     private final List<RowMemory.Region> chunks = new ArrayList<>();
@@ -36,7 +35,6 @@ final class RowStore {
 
     RowStore(RowMemory memory, int width) {
         this.memory = memory;
-        this.width = width;
         this.rowBytes = HEADER_BYTES + (long) width * Float.BYTES;
         this.chunkBits = Long.numberOfTrailingZeros(Long.highestOneBit(Math.max(1, CHUNK_BYTES_MAX / rowBytes)));
         this.index = newIndex(INDEX_ENTRIES_MIN);
@@ -49,13 +47,12 @@ final class RowStore {
 
     /** The key's row, or {@link #ABSENT}. */
     int find(long key) {
-        MemorySegment entries = index.memory();
+        RandomAccessBytes entries = index.memory();
         for (long place = key & LOW_HALF & mask; ; place = (place + 1) & mask) {
-            long entry = entries.getAtIndex(ValueLayout.JAVA_LONG, place);
+            long entry = entries.getLong(place * Long.BYTES);
             int row = (int) entry - 1;
             if (entry == 0
-                    || entry >>> Integer.SIZE == (key & LOW_HALF)
-                            && chunk(row).get(ValueLayout.JAVA_LONG_UNALIGNED, offset(row)) == key) {
+                    || entry >>> Integer.SIZE == (key & LOW_HALF) && chunk(row).getLong(offset(row)) == key) {
                 return row;
             }
         }
@@ -71,42 +68,32 @@ final class RowStore {
         }
         int row = size;
         size = Math.addExact(size, 1);
-        chunk(row).set(ValueLayout.JAVA_LONG_UNALIGNED, offset(row), key);
+        chunk(row).setLong(offset(row), key);
         setStamp(row, stamp);
         place(key << Integer.SIZE | size);
         return row;
     }
 
     long stamp(int row) {
-        return chunk(row).get(ValueLayout.JAVA_LONG_UNALIGNED, offset(row) + Long.BYTES);
+        return chunk(row).getLong(offset(row) + Long.BYTES);
     }
 
     void setStamp(int row, long iteration) {
-        chunk(row).set(ValueLayout.JAVA_LONG_UNALIGNED, offset(row) + Long.BYTES, iteration);
-    }
-
-    /** Shares the row's memory. */
-    Matrix values(int row) {
-        return new Matrix(chunk(row).asSlice(offset(row) + HEADER_BYTES), 1, width, width);
+        chunk(row).setLong(offset(row) + Long.BYTES, iteration);
     }
 
     /** Fills a row of a matrix from as many of a row's floats, from some column on. */
     void read(int row, int firstColumn, Matrix into, int intoRow) {
-        MemorySegment.copy(
-                chunk(row),
-                offset(row, firstColumn),
-                into.data(),
-                into.byteOffset(intoRow, 0),
-                (long) into.cols() * Float.BYTES);
+        MemorySegment target = rowOf(into, intoRow);
+        target.copyFrom(chunk(row).read(offset(row, firstColumn), target.byteSize()));
     }
 
     void write(int row, int firstColumn, Matrix from, int fromRow) {
-        MemorySegment.copy(
-                from.data(),
-                from.byteOffset(fromRow, 0),
-                chunk(row),
-                offset(row, firstColumn),
-                (long) from.cols() * Float.BYTES);
+        chunk(row).write(offset(row, firstColumn), rowOf(from, fromRow));
+    }
+
+    private static MemorySegment rowOf(Matrix matrix, int row) {
+        return matrix.data().asSlice(matrix.byteOffset(row, 0), (long) matrix.cols() * Float.BYTES);
     }
 
     void release() {
@@ -120,7 +107,7 @@ final class RowStore {
         index = newIndex(2 * entries);
         mask = 2 * entries - 1;
         for (long place = 0; place < entries; place++) {
-            long entry = old.memory().getAtIndex(ValueLayout.JAVA_LONG, place);
+            long entry = old.memory().getLong(place * Long.BYTES);
             if (entry != 0) {
                 place(entry);
             }
@@ -130,19 +117,19 @@ final class RowStore {
 
     private void place(long entry) {
         long place = entry >>> Integer.SIZE & mask;
-        while (index.memory().getAtIndex(ValueLayout.JAVA_LONG, place) != 0) {
+        while (index.memory().getLong(place * Long.BYTES) != 0) {
             place = (place + 1) & mask;
         }
-        index.memory().setAtIndex(ValueLayout.JAVA_LONG, place, entry);
+        index.memory().setLong(place * Long.BYTES, entry);
     }
 
     private RowMemory.Region newIndex(long entries) {
         RowMemory.Region region = memory.allocate(entries * Long.BYTES);
-        region.memory().fill((byte) 0);
+        region.memory().clear();
         return region;
     }
 
-    private MemorySegment chunk(int row) {
+    private RandomAccessBytes chunk(int row) {
         return chunks.get(row >> chunkBits).memory();
     }
 

@@ -37,6 +37,9 @@ final class Shard {
     private final RowMemory memory;
     private final RowStore rows;
     private final RowRule initial;
+    /** The values of the row that is about to change. Guarded by the lock. */
+    private final Matrix replacedRow;
+
     private final Map<Slot, Integer> firstColumns = new HashMap<>();
     private final List<Frozen> beingSaved = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class Shard {
         this.buckets = buckets;
         this.memory = memory;
         this.rows = new RowStore(memory, table.width());
+        this.replacedRow = Matrix.zeros(1, table.width());
         this.initial = new RowRule(table.initial());
         table.slots()
                 .forEach(slot -> firstColumns.put(slot, table.columnsOf(slot).from()));
@@ -163,11 +167,11 @@ final class Shard {
     private void prepareToChange(long key, int row, long iteration) {
         long stamp = rows.stamp(row);
         if (stamp <= frozenAt) {
-            Matrix values = rows.values(row);
+            rows.read(row, 0, replacedRow, 0);
             for (Frozen frozen : beingSaved) {
-                frozen.preserve(key, stamp, values);
+                frozen.preserve(key, stamp, replacedRow);
             }
-            replacedFingerprint += KeyedTable.fingerprint(key, values);
+            replacedFingerprint += KeyedTable.fingerprint(key, replacedRow);
             changedKeys.add(key);
         }
         rows.setStamp(row, iteration);

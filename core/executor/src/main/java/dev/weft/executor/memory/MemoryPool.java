@@ -32,6 +32,7 @@ public final class MemoryPool {
 
     private static final long PAUSE_NANOS_MAX = 4_000_000;
     private static final int ATTEMPTS_BEFORE_CLEARING = 4;
+    private static final int OVERFLOW_UNIT_BYTES = 1024;
     private static final long ON_DISK = -1;
     private static final int NOT_SPILLABLE = -1;
     private static final LongSupplier NEVER = () -> Long.MAX_VALUE;
@@ -165,7 +166,7 @@ public final class MemoryPool {
     public MemoryPool(long bytes, Path scratchDirectory) {
         memory = MemoryMapping.map(bytes);
         scratch = new ScratchFile(scratchDirectory);
-        overflow = new OverflowFile(scratchDirectory);
+        overflow = new OverflowFile(scratchDirectory, "overflow", OVERFLOW_UNIT_BYTES);
         free.add(0, bytes / Matrix.ALIGNMENT * Matrix.ALIGNMENT);
     }
 

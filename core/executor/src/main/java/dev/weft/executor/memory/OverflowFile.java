@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weft.executor.ScratchException;
-import dev.weft.tensor.Matrix;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -22,31 +21,42 @@ import java.util.UUID;
 
 /**
  * Memory that the operating system pages to a scratch file, for what is read in small pieces and in no order. Like a
- * {@link ScratchFile}, the file is made when it is first needed and vanishes with the process.
+ * {@link ScratchFile}, the file is made when it is first needed and vanishes with the process, and whatever is
+ * read from it is checked.
  */
-final class OverflowFile implements AutoCloseable {
+public final class OverflowFile implements AutoCloseable {
     private static final int ZEROS_PER_WRITE = 1 << 16;
 
     private static final long EXTENT_BYTES_MIN = 4 << 20;
     private static final long EXTENT_BYTES_MAX = 256 << 20;
 
     private final Path directory;
-    private final Map<Long, Deque<MemorySegment>> freeBySize = new HashMap<>();
+    private final String name;
+    private final int unitBytes;
+    private final Map<Long, Deque<RandomAccessBytes>> freeBySize = new HashMap<>();
     private MemorySegment unused = MemorySegment.NULL;
     private Arena arena;
     private FileChannel channel;
 
-    OverflowFile(Path directory) {
+    /**
+     * @param name what the file's name begins with
+     * @param unitBytes how many bytes share a checksum. Each costs four bytes of heap, and each read checks whole units
+     */
+    public OverflowFile(Path directory, String name, int unitBytes) {
         this.directory = directory;
+        this.name = name;
+        this.unitBytes = unitBytes;
     }
 
-    synchronized MemorySegment allocate(long bytes) {
-        MemorySegment reused =
-                freeBySize.computeIfAbsent(bytes, _ -> new ArrayDeque<>()).poll();
+    /** Returns at least so many bytes, all zero. */
+    public synchronized RandomAccessBytes allocate(long bytes) {
+        long aligned = Math.ceilDiv(bytes, unitBytes) * unitBytes;
+        RandomAccessBytes reused =
+                freeBySize.computeIfAbsent(aligned, _ -> new ArrayDeque<>()).poll();
         if (reused != null) {
+            reused.clear();
             return reused;
         }
-        long aligned = Math.ceilDiv(bytes, Matrix.ALIGNMENT) * Matrix.ALIGNMENT;
         if (unused.byteSize() < aligned) {
             try {
                 unused = extend(aligned);
@@ -54,15 +64,15 @@ final class OverflowFile implements AutoCloseable {
                 throw new ScratchException(e.toString(), e);
             }
         }
-        MemorySegment memory = unused.asSlice(0, bytes);
+        MemorySegment memory = unused.asSlice(0, aligned);
         unused = unused.asSlice(aligned);
-        return memory;
+        return new PagedBytes(memory, unitBytes);
     }
 
     /** A process may have only some thousands of mappings, so they grow with the file. */
     private MemorySegment extend(long bytesMin) throws IOException {
         if (channel == null) {
-            Path file = Files.createDirectories(directory).resolve("overflow-" + UUID.randomUUID());
+            Path file = Files.createDirectories(directory).resolve(name + "-" + UUID.randomUUID());
             channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
             arena = Arena.ofShared();
         }
@@ -76,8 +86,8 @@ final class OverflowFile implements AutoCloseable {
         return channel.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
     }
 
-    synchronized void free(MemorySegment memory) {
-        freeBySize.get(memory.byteSize()).push(memory);
+    synchronized void free(RandomAccessBytes memory) {
+        freeBySize.get(memory.size()).push(memory);
     }
 
     @Override

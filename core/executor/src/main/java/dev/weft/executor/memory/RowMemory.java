@@ -1,6 +1,5 @@
 package dev.weft.executor.memory;
 
-import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,7 +11,7 @@ public final class RowMemory {
      * A piece of memory, which stays in place until it is released or the pool is gone. Its first contents are
      * arbitrary.
      */
-    public record Region(MemorySegment memory, Runnable release) {}
+    public record Region(RandomAccessBytes memory, Runnable release) {}
 
     private final MemoryPool pool;
     private final AtomicLong allowance;
@@ -26,7 +25,7 @@ public final class RowMemory {
         try {
             if (allowance.addAndGet(-bytes) >= 0) {
                 MemoryPool.Block block = pool.allocate(bytes);
-                return new Region(block.memory().asSlice(0, bytes), () -> {
+                return new Region(new RandomAccessBytes.InMemory(block.memory().asSlice(0, bytes)), () -> {
                     block.release();
                     allowance.addAndGet(bytes);
                 });
@@ -35,7 +34,7 @@ public final class RowMemory {
             // The rest of the run has taken the room.
         }
         allowance.addAndGet(bytes);
-        MemorySegment paged = pool.overflow().allocate(bytes);
+        RandomAccessBytes paged = pool.overflow().allocate(bytes);
         return new Region(paged, () -> pool.overflow().free(paged));
     }
 }

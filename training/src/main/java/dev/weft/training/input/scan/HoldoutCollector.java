@@ -7,7 +7,6 @@ import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,8 +33,7 @@ final class HoldoutCollector implements ScanCollector {
     private static final int FILE_BYTES_MAX = 4 << 20;
 
     private static final class Kept {
-        long position;
-        int length;
+        ScratchExtent extent;
         long copies;
     }
 
@@ -85,8 +83,7 @@ final class HoldoutCollector implements ScanCollector {
     private Kept append(byte[] row) {
         try {
             Kept place = new Kept();
-            place.position = values.position();
-            place.length = row.length;
+            place.extent = ScratchExtent.of(values.position(), ByteBuffer.wrap(row));
             for (ByteBuffer bytes = ByteBuffer.wrap(row); bytes.hasRemaining(); ) {
                 values.write(bytes);
             }
@@ -112,7 +109,7 @@ final class HoldoutCollector implements ScanCollector {
         for (int first = 0, next = 0; first < rows.size(); first = next) {
             int bytes = 0;
             while (next < rows.size() && next - first < FILE_ROWS_MAX && bytes < FILE_BYTES_MAX) {
-                bytes += Long.BYTES + rows.get(next++).length;
+                bytes += Long.BYTES + rows.get(next++).extent.length();
             }
             files.add(writeFile.apply(read(rows.subList(first, next), ByteBuffer.allocate(bytes))));
         }
@@ -121,12 +118,7 @@ final class HoldoutCollector implements ScanCollector {
 
     private ByteBuffer read(List<Kept> rows, ByteBuffer into) throws IOException {
         for (Kept row : rows) {
-            into.limit(into.position() + Long.BYTES + row.length).putLong(row.copies);
-            while (into.hasRemaining()) {
-                if (values.read(into, row.position + row.length - into.remaining()) < 0) {
-                    throw new EOFException("The temporary file of held-out rows was cut short");
-                }
-            }
+            into.putLong(row.copies).put(row.extent.readFrom(values));
         }
         return into.flip();
     }

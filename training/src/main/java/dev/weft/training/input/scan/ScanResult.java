@@ -6,8 +6,10 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.executor.ScratchException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.training.source.FrozenQuery;
@@ -121,7 +123,15 @@ public final class ScanResult implements AutoCloseable {
         FanOut.run(
                 nodes,
                 id -> {
-                    call.accept(node.membership().member(id).orElseThrow(ScanResult::nodeLost));
+                    Member member = node.membership().member(id).orElseThrow(ScanResult::nodeLost);
+                    try {
+                        call.accept(member);
+                    } catch (RemoteFailure e) {
+                        throw e.is(ScratchException.class)
+                                ? new ClusterException(
+                                        "The node at %s: %s".formatted(member.address(), e.getMessage()), e)
+                                : e;
+                    }
                     awaited.remove(id);
                 },
                 () -> {

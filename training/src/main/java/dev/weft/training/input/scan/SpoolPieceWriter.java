@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weft.store.FileWriter;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,10 +22,8 @@ final class SpoolPieceWriter implements AutoCloseable {
     private static final int BUFFERED_BYTES_MAX = 16 << 20;
     private static final int BUFFER_BYTES_MAX = 256 << 10;
 
-    private record Extent(long position, int length) {}
-
     private static final class Slot {
-        final List<Extent> spilled = new ArrayList<>();
+        final List<ScratchExtent> spilled = new ArrayList<>();
         final ByteSink buffer = new ByteSink();
     }
 
@@ -81,8 +78,8 @@ final class SpoolPieceWriter implements AutoCloseable {
     synchronized SpoolPiece writeTo(FileWriter file) throws IOException {
         long[] offsets = new long[slots.length + 1];
         for (int segment = 0; segment < slots.length; segment++) {
-            for (Extent extent : slots[segment].spilled) {
-                file.write(read(extent));
+            for (ScratchExtent extent : slots[segment].spilled) {
+                file.write(extent.readFrom(spill));
             }
             file.write(slots[segment].buffer.contents());
             offsets[segment + 1] = file.position();
@@ -98,23 +95,13 @@ final class SpoolPieceWriter implements AutoCloseable {
             if (spill == null) {
                 spill = FileChannel.open(spillPath, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
             }
-            slot.spilled.add(new Extent(spilledBytes, bytes.remaining()));
+            slot.spilled.add(ScratchExtent.of(spilledBytes, bytes));
             while (bytes.hasRemaining()) {
                 spilledBytes += spill.write(bytes, spilledBytes);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write sampled rows to disk: " + e.getMessage(), e);
         }
-    }
-
-    private ByteBuffer read(Extent extent) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
-        while (bytes.hasRemaining()) {
-            if (spill.read(bytes, extent.position() + bytes.position()) < 0) {
-                throw new EOFException("The temporary file of sampled rows was cut short");
-            }
-        }
-        return bytes.flip();
     }
 
     @Override

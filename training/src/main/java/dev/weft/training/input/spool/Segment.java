@@ -1,94 +1,99 @@
 package dev.weft.training.input.spool;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.weft.cluster.base.FanOut;
+import dev.weft.executor.memory.OverflowFile;
+import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.UUID;
 
 /** One segment's records, gathered from every piece of a spool. */
 final class Segment implements AutoCloseable {
     /** A segment that is larger than this is left to the operating system to page. */
     private static final long IN_MEMORY_BYTES_MAX = 48L << 20;
 
+    /** Rows on their way to a file pass through the heap, in pieces of this size. */
+    private static final int STAGED_BYTES_MAX = 1 << 20;
+
+    /** Few bytes share a checksum, since rows are read one by one and may be short. */
+    private static final int PAGED_UNIT_BYTES = 256;
+
     private static final long READ_BYTES_MAX = 8L << 20;
 
     /** How many passes' orders are kept. Iterations overlap, so reads go back and forth across the end of a pass. */
     private static final int PASSES_KEPT = 2;
 
-    private record Transfer(SpoolPiece piece, long position, MemorySegment into) {}
+    private record Transfer(SpoolPiece piece, long position, long offset, long length) {}
 
-    private final Arena arena;
+    private final Runnable release;
     private final SpoolRecords records;
     private final Shuffle shuffle;
     private final int[] sorted;
     private final SequencedMap<Long, int[]> orders = new LinkedHashMap<>();
 
-    private Segment(Arena arena, SpoolRecords records, Shuffle shuffle, int[] sorted) {
-        this.arena = arena;
+    private Segment(Runnable release, SpoolRecords records, Shuffle shuffle, int[] sorted) {
+        this.release = release;
         this.records = records;
         this.shuffle = shuffle;
         this.sorted = sorted;
     }
 
     static Segment load(Store store, Path scratch, SpoolIndex index, int slot) {
+        int bytes = Math.toIntExact(
+                index.pieces().stream().mapToLong(piece -> piece.bytes(slot)).sum());
         Arena arena = Arena.ofShared();
-        try {
-            long bytes = index.pieces().stream()
-                    .mapToLong(piece -> piece.bytes(slot))
-                    .sum();
-            MemorySegment memory = allocate(arena, scratch, bytes);
-            FanOut.run(
-                    transfers(index.pieces(), slot, memory),
-                    transfer -> store.read(
-                            transfer.piece().file(),
-                            transfer.position(),
-                            transfer.into().asByteBuffer()));
-            long expected = index.starts()[slot + 1] - index.starts()[slot];
-            var records = new SpoolRecords(memory);
-            return new Segment(
-                    arena, records, index.shuffle(), records.sortedByContent(expected, index.payloadOrder()));
-        } catch (RuntimeException e) {
+        OverflowFile file = new OverflowFile(scratch, "segment", PAGED_UNIT_BYTES);
+        Runnable release = () -> {
             arena.close();
+            file.close();
+        };
+        try {
+            RandomAccessBytes memory = bytes <= IN_MEMORY_BYTES_MAX
+                    ? new RandomAccessBytes.InMemory(arena.allocate(bytes, Long.BYTES))
+                    : file.allocate(bytes);
+            FanOut.run(transfers(index.pieces(), slot), transfer -> fetch(store, transfer, memory));
+            long expected = index.starts()[slot + 1] - index.starts()[slot];
+            var records = new SpoolRecords(memory, bytes);
+            return new Segment(
+                    release, records, index.shuffle(), records.sortedByContent(expected, index.payloadOrder()));
+        } catch (RuntimeException e) {
+            release.run();
             throw e;
         }
     }
 
-    private static MemorySegment allocate(Arena arena, Path scratch, long bytes) {
-        if (bytes <= IN_MEMORY_BYTES_MAX) {
-            return arena.allocate(bytes, Long.BYTES);
+    private static void fetch(Store store, Transfer transfer, RandomAccessBytes into) {
+        if (into instanceof RandomAccessBytes.InMemory(var memory)) {
+            store.read(
+                    transfer.piece().file(),
+                    transfer.position(),
+                    memory.asSlice(transfer.offset(), transfer.length()).asByteBuffer());
+            return;
         }
-        Path path = scratch.resolve("segment-" + UUID.randomUUID());
-        try (FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
-            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot keep sampled rows on disk: " + e.getMessage(), e);
+        ByteBuffer stage = ByteBuffer.allocate((int) Math.min(STAGED_BYTES_MAX, transfer.length()));
+        for (long done = 0; done < transfer.length(); done += stage.limit()) {
+            stage.clear().limit((int) Math.min(stage.capacity(), transfer.length() - done));
+            store.read(transfer.piece().file(), transfer.position() + done, stage);
+            into.write(transfer.offset() + done, MemorySegment.ofBuffer(stage.rewind()));
         }
     }
 
-    private static List<Transfer> transfers(List<SpoolPiece> pieces, int slot, MemorySegment memory) {
+    private static List<Transfer> transfers(List<SpoolPiece> pieces, int slot) {
         List<Transfer> transfers = new ArrayList<>();
         long filled = 0;
         for (SpoolPiece piece : pieces) {
             for (long done = 0; done < piece.bytes(slot); done += READ_BYTES_MAX) {
                 long length = Math.min(READ_BYTES_MAX, piece.bytes(slot) - done);
-                transfers.add(new Transfer(piece, piece.offsets()[slot] + done, memory.asSlice(filled, length)));
+                transfers.add(new Transfer(piece, piece.offsets()[slot] + done, filled, length));
                 filled += length;
             }
         }
@@ -115,6 +120,6 @@ final class Segment implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        release.run();
     }
 }

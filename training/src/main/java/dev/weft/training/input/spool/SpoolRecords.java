@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.lang.foreign.MemorySegment;
@@ -7,8 +8,15 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** Records in the format of a {@link SpoolPiece}, one after another. Each is named by its offset. */
-record SpoolRecords(MemorySegment memory) {
+/**
+ * Records in the format of a {@link SpoolPiece}, one after another. Each is named by its offset.
+ *
+ * @param end the offset after the last record
+ */
+record SpoolRecords(RandomAccessBytes memory, int end) {
+    /** A hash and two numbers of up to five bytes. */
+    private static final int HEADER_BYTES_MAX = Long.BYTES + 10;
+
     /** A key for sorting has the record's offset in its lower half, except for this bit, which marks one with copies. */
     private static final long HAS_COPIES = 1L << 31;
 
@@ -19,16 +27,12 @@ record SpoolRecords(MemorySegment memory) {
 
     /** A cursor at the start of a record's payload. */
     ByteCursor open(int record) {
-        var cursor = new ByteCursor(memory, record + (long) Long.BYTES);
-        if ((cursor.getVarint() & 1) != 0) {
-            cursor.getVarint();
-        }
-        return cursor;
+        return new ByteCursor(payload(record), 0);
     }
 
     MemorySegment payload(int record) {
         Header header = header(record);
-        return memory.asSlice(header.payload(), header.length());
+        return memory.read(header.payload(), header.length());
     }
 
     /**
@@ -64,7 +68,6 @@ record SpoolRecords(MemorySegment memory) {
     }
 
     private long[] keys(long expected) {
-        int end = Math.toIntExact(memory.byteSize());
         long[] keys = new long[Math.clamp(expected, 1, 1 + end / Long.BYTES)];
         int count = 0;
         for (int record = 0; record < end; ) {
@@ -133,11 +136,11 @@ record SpoolRecords(MemorySegment memory) {
     }
 
     private Header header(int record) {
-        var cursor = new ByteCursor(memory, record);
+        var cursor = new ByteCursor(memory.read(record, Math.min(HEADER_BYTES_MAX, end - record)), 0);
         long content = cursor.getLong();
         int length = cursor.getVarint();
         int copies = (length & 1) == 0 ? 0 : cursor.getVarint();
-        return new Header(content, length >>> 1, copies, cursor.offset());
+        return new Header(content, length >>> 1, copies, record + cursor.offset());
     }
 
     /** The offset of a record for each row, which must come to the expected number. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
+import dev.weft.executor.ScratchException;
 import dev.weft.language.Operator.BatchPart;
+import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.tensor.Matrix;
@@ -18,10 +21,13 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Spool;
+import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +38,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real scanners, stores and readers, over a source that needs no SQL. */
@@ -186,6 +194,48 @@ final class ClusterFeedsTest {
             reader.add(feed.spool(1, 1));
             nodes.getLast().close();
             assertThat(batch(reader, 1)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void sampledRowsThatComeBackDamagedFromTheirMappedFileAreNotFed() throws IOException {
+        int rows = 55 * BATCH;
+        start(rows, row -> row);
+        table.width = 64;
+        fit();
+        try (Feed feed = feeds.getFirst().open(spec);
+                BatchReader reader = feeds.get(1).reader()) {
+            reader.add(feed.spool(1, rows / BATCH));
+            batch(reader, 1);
+            ScratchDamage.inMappedFile(directory, 100);
+            assertThatThrownBy(
+                            () -> IntStream.rangeClosed(1, rows / BATCH).forEach(iteration -> batch(reader, iteration)))
+                    .isInstanceOf(ScratchException.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void sampledRowsThatComeBackDamagedDuringTheScanAreNotSpooled() {
+        start(50 * BATCH, row -> row);
+        table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "piece-", 10);
+        assertThatThrownBy(() -> read(1, 50, 50))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContaining("came back damaged");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void heldOutRowsThatComeBackDamagedDuringTheScanAreNotStored() {
+        start(4 * BATCH, row -> row);
+        table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
+        var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, Long.MAX_VALUE);
+        try (ScanResult scan = ScanResult.of(nodes.getFirst(), table, spec.source(), hold);
+                OpenLease open = stores.getFirst().openLease("held-out rows")) {
+            assertThatThrownBy(() -> scan.sealLowest(hold, open.lease()))
+                    .isInstanceOf(ClusterException.class)
+                    .hasMessageContaining("came back damaged");
         }
     }
 

@@ -19,17 +19,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
 
 /** A source of one column of small integers. Every scan deals its pages to the nodes in a new random way. */
 final class NumberTable implements SourceEngine {
-    private static final List<SourceColumn> COLUMNS =
-            List.of(new SourceColumn("x", "integer", SourceColumn.Kind.NUMBER));
     private static final int PAGE_ROWS = 5000;
 
     final Map<String, SourceScanner> scanners = new LinkedHashMap<>();
     int rows;
     int storedRows;
     int scans;
+    /** How many columns hold the same numbers. */
+    int width = 1;
+
+    Runnable afterEachScan = () -> {};
     private final IntUnaryOperator values;
 
     NumberTable(int rows, IntUnaryOperator values) {
@@ -51,11 +54,12 @@ final class NumberTable implements SourceEngine {
         for (int page = 0; page < starts.size(); page++) {
             String node = nodes.get(page % nodes.size());
             int size = Math.min(PAGE_ROWS, rows - starts.get(page));
-            ScanLane lane = scanners.get(node).open(scan, COLUMNS);
-            lane.add(new RowPage(size, List.of(new Numbers(starts.get(page), values))));
+            ScanLane lane = scanners.get(node).open(scan, columns(source));
+            lane.add(new RowPage(size, Collections.nCopies(width, new Numbers(starts.get(page), values))));
             lane.finish();
             counts.merge(node, (long) size, Long::sum);
         }
+        afterEachScan.run();
         return counts;
     }
 
@@ -66,7 +70,10 @@ final class NumberTable implements SourceEngine {
 
     @Override
     public List<SourceColumn> columns(FrozenQuery source) {
-        return COLUMNS;
+        return IntStream.range(0, width)
+                .mapToObj(column ->
+                        new SourceColumn(column == 0 ? "x" : "x" + column, "integer", SourceColumn.Kind.NUMBER))
+                .toList();
     }
 
     @Override
@@ -97,7 +104,7 @@ final class NumberTable implements SourceEngine {
 
         @Override
         public String text(int row) {
-            throw new UnsupportedOperationException();
+            return String.valueOf(hash(row));
         }
 
         @Override

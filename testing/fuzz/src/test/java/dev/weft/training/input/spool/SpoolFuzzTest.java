@@ -1,6 +1,7 @@
 package dev.weft.training.input.spool;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.fuzz.Fuzzer;
 import dev.weft.fuzz.OneFileStore;
 import dev.weft.language.Operator.BatchPart;
@@ -42,7 +43,8 @@ final class SpoolFuzzTest {
         Fuzzer.of("spooled records", List.of(sound().array()))
                 .refusingWith(List.of(RuntimeException.class))
                 .run(input -> {
-                    SpoolRecords records = new SpoolRecords(MemorySegment.ofArray(input));
+                    SpoolRecords records = new SpoolRecords(
+                            new RandomAccessBytes.InMemory(MemorySegment.ofArray(input)), input.length);
                     for (int record :
                             records.sortedByContent(ROWS, Comparator.comparing(MemorySegment::asByteBuffer))) {
                         copy(records, record, into);
