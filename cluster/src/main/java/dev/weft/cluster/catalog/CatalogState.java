@@ -65,10 +65,7 @@ public final class CatalogState {
                 return new TransactionOutcome.Conflict(revision, condition);
             }
         }
-        List<Entry> written = transaction.puts().stream()
-                .map(put -> new Entry(put.key(), put.json(), revision, put.roots()))
-                .toList();
-        snapshot = snapshot.advance(revision, written, transaction.deletes());
+        snapshot = transaction.applyTo(snapshot, revision);
         return new TransactionOutcome.Committed(revision);
     }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -22,9 +23,15 @@ import java.util.UUID;
  * }</pre>
  *
  * @param baseRevision the revision of the snapshot that it was made from
+ * @param sweeps made first, in their order, and before the puts and deletes
  */
 public record Transaction(
-        String requestId, long baseRevision, List<Condition> conditions, List<Put> puts, List<String> deletes) {
+        String requestId,
+        long baseRevision,
+        List<Condition> conditions,
+        List<Put> puts,
+        List<String> deletes,
+        List<Sweep> sweeps) {
     private static final int BYTES_MAX = 1 << 20;
 
     public record Put(String key, String json, List<String> roots) {
@@ -35,12 +42,44 @@ public record Transaction(
         }
     }
 
+    /**
+     * Takes away every entry under a prefix, however many there are.
+     *
+     * @param movedTo the prefix that their keys get instead; without one they are deleted
+     */
+    public record Sweep(String prefix, Optional<String> movedTo) {
+        public Sweep {
+            requireNonNull(prefix, "prefix");
+            requireNonNull(movedTo, "movedTo");
+        }
+
+        private Snapshot applyTo(Snapshot snapshot, long revision) {
+            List<Entry> found = snapshot.scan(prefix);
+            List<Entry> moved = movedTo.stream()
+                    .flatMap(to -> found.stream()
+                            .map(entry -> new Entry(
+                                    to + entry.key().substring(prefix.length()),
+                                    entry.json(),
+                                    revision,
+                                    entry.roots())))
+                    .toList();
+            return snapshot.advance(
+                    revision, moved, found.stream().map(Entry::key).toList());
+        }
+    }
+
     public Transaction {
         requireNonNull(requestId, "requestId");
         conditions = List.copyOf(conditions);
         conditions.forEach(condition -> requireNonNull(condition.key(), "key"));
         puts = List.copyOf(puts);
         deletes = List.copyOf(deletes);
+        sweeps = sweeps == null ? List.of() : List.copyOf(sweeps);
+    }
+
+    public Transaction(
+            String requestId, long baseRevision, List<Condition> conditions, List<Put> puts, List<String> deletes) {
+        this(requestId, baseRevision, conditions, puts, deletes, List.of());
     }
 
     /** Starts a transaction from a recent snapshot. Only what is explicitly required of that snapshot is checked. */
@@ -59,7 +98,19 @@ public record Transaction(
     }
 
     public boolean writesNothing() {
-        return puts.isEmpty() && deletes.isEmpty();
+        return puts.isEmpty() && deletes.isEmpty() && sweeps.isEmpty();
+    }
+
+    /** The snapshot with this transaction's writes, made at the given revision. The conditions are not looked at. */
+    public Snapshot applyTo(Snapshot snapshot, long revision) {
+        Snapshot swept = snapshot;
+        for (Sweep sweep : sweeps) {
+            swept = sweep.applyTo(swept, revision);
+        }
+        List<Entry> written = puts.stream()
+                .map(put -> new Entry(put.key(), put.json(), revision, put.roots()))
+                .toList();
+        return swept.advance(revision, written, deletes);
     }
 
     /** Collects conditions and writes. If a key is put or deleted more than once, the last write wins. */
@@ -68,6 +119,7 @@ public record Transaction(
         private final List<Condition> conditions = new ArrayList<>();
         private final Map<String, Put> puts = new LinkedHashMap<>();
         private final Set<String> deletes = new LinkedHashSet<>();
+        private final List<Sweep> sweeps = new ArrayList<>();
         private final String requestId = UUID.randomUUID().toString();
 
         private Builder(Snapshot snapshot) {
@@ -126,9 +178,26 @@ public record Transaction(
             return this;
         }
 
+        /** Deletes all that is under the prefix when the transaction commits, apart from what it puts there itself. */
+        public Builder deleteUnder(String prefix) {
+            sweeps.add(new Sweep(prefix, Optional.empty()));
+            return this;
+        }
+
+        /** Gives all that is under one prefix the other instead, in place of any entries that have those keys. */
+        public Builder moveUnder(String from, String to) {
+            sweeps.add(new Sweep(from, Optional.of(to)));
+            return this;
+        }
+
         public Transaction build() {
             return new Transaction(
-                    requestId, snapshot.revision(), conditions, List.copyOf(puts.values()), List.copyOf(deletes));
+                    requestId,
+                    snapshot.revision(),
+                    conditions,
+                    List.copyOf(puts.values()),
+                    List.copyOf(deletes),
+                    sweeps);
         }
     }
 }

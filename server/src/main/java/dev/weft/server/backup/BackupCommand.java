@@ -56,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
         checksums.clear();
         var folder = new BackupFolder(root);
         try (var _ = folder.claim();
-                var transfer = new BackupTransfer(gateway, "backups", "")) {
+                var transfer = new BackupTransfer(gateway, "backups")) {
             Optional<Index> earlier = folder.index();
             BackupListing listing = Json.read(transfer.get("listing"), BackupListing.class);
             if (earlier.isPresent()) {

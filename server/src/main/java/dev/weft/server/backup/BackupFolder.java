@@ -25,6 +25,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -57,7 +58,10 @@ record BackupFolder(Path root) {
 
     private record Header(int format) {}
 
-    /** Makes the folder if need be, for its owner alone, and keeps other backups out until the result is closed. */
+    /**
+     * Makes the folder if need be, for its owner alone, and keeps other backups out until the result is closed. It deletes
+     * what a failed backup has fetched, which may have filled the disk.
+     */
     FileChannel claim() throws IOException {
         DurableFiles.createDirectories(root);
         if (!Files.exists(root.resolve(LOCK))) {
@@ -73,8 +77,16 @@ record BackupFolder(Path root) {
             lock.close();
             throw new CommandException("another backup is being written to " + root);
         }
-        DurableFiles.createDirectories(root.resolve("files"));
-        return lock;
+        try {
+            DurableFiles.createDirectories(root.resolve("files"));
+            // The index that is read must be the one that would survive a crash.
+            DurableFiles.sync(root);
+            keepOnly(index().map(index -> index.checksums().keySet()).orElse(Set.of()));
+            return lock;
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
     }
 
     Path pathOf(FileRef file) {
@@ -122,13 +134,17 @@ record BackupFolder(Path root) {
         }
         DurableFiles.sync(root.resolve("files"));
         DurableFiles.replace(root.resolve(INDEX), bytes.toByteArray());
+        keepOnly(checksums.keySet());
+        return index;
+    }
+
+    private void keepOnly(Set<String> names) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve("files"))) {
             for (Path file : files) {
-                if (!checksums.containsKey(file.getFileName().toString())) {
+                if (!names.contains(file.getFileName().toString())) {
                     Files.delete(file);
                 }
             }
         }
-        return index;
     }
 }

@@ -28,9 +28,9 @@ final class BackupTransfer implements AutoCloseable {
         void of(FileRef file) throws IOException;
     }
 
-    BackupTransfer(Gateway gateway, String service, String query) {
+    BackupTransfer(Gateway gateway, String service) {
         String root = "/weft/" + service + "/" + OpenTransfers.VERSION;
-        session = new HttpSession(gateway, root, query, id -> Json.read(id, String.class), OpenTransfers.IDLE_MAX);
+        session = new HttpSession(gateway, root, "", id -> Json.read(id, String.class), OpenTransfers.IDLE_MAX);
     }
 
     byte[] get(String step) {

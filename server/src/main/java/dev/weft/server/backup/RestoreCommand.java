@@ -34,7 +34,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Index index = folder.index().orElseThrow(() -> new CommandException(root + " holds no finished backup"));
         server.once(
                 gateway -> restore(gateway, folder, index),
-                () -> "Restore again: that finishes it, or is refused if it was finished");
+                () -> "Restore again: that begins anew, or is refused if this one was finished");
         System.out.printf(
                 "Restored the backup of %s (%s).%n",
                 index.listing().takenAt().truncatedTo(ChronoUnit.SECONDS), index.summary());
@@ -43,8 +43,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static Void restore(Gateway gateway, BackupFolder folder, Index index)
             throws IOException, InterruptedException {
-        try (var transfer = new BackupTransfer(
-                gateway, "restores", "?origin=" + index.listing().origin())) {
+        try (var transfer = new BackupTransfer(gateway, "restores")) {
             new Restoration(folder, index, transfer, new FileRefRewriter()).run();
             return null;
         }

@@ -39,11 +39,6 @@ public record BackupListing(
         return OF_THE_CLUSTER.stream().anyMatch(key::startsWith);
     }
 
-    /** A name that tells this backup from any other. */
-    public String origin() {
-        return cluster + "@" + revision;
-    }
-
     public List<FileRef> roots() {
         return records.stream()
                 .flatMap(record -> record.roots().stream())

@@ -1,45 +1,122 @@
 package dev.weft.sql.io.backup;
 
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.collect.Iterables;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /**
- * The rules by which a backup's records enter a catalog. A large backup takes several transactions. What a user can
- * name comes last, so that no table or model is seen without its versions and rights; and a mark lets the same backup
- * finish a restore that broke off.
+ * The rules by which a backup's records enter a catalog. They may be too many for one transaction, so they are first
+ * staged where nothing looks for them. One last transaction moves them all into place, if the cluster is still empty.
+ * So a restore that breaks off has changed nothing, and none overwrites a table.
  */
 final class RestoreRules {
-    private static final String UNDER_WAY = "restore/origin";
+    private static final String PREFIX = "restore/";
+    private static final String STAGING = PREFIX + "staging";
+    private static final String STAGED = PREFIX + "staged/";
+
+    /** Earlier releases restored in several visible steps, and left this mark if they broke off. */
+    private static final String PARTLY_RESTORED = PREFIX + "origin";
+
     private static final List<String> NAMED = List.of("schema/", "table/", Models.PREFIX);
-    private static final List<String> LAST = List.of("schema/", "table/", Models.PREFIX, "schedule/");
+
+    /** What an empty cluster may have of its own, and what gives way to the backup's: users, grants and attached catalogs. */
+    private static final List<String> REPLACED = List.of("account/", "rights/", "attached/");
+
     /** The size of one batch of records. A transaction may take 1 MB, and quoting can double a record. */
     private static final int BATCH_CHARACTERS = 256 << 10;
 
+    /** The restore whose records are staged. It has been given up once its lease has ended. */
+    private record Staging(String id, String lease) {}
+
     private RestoreRules() {}
 
-    /** Divides the records into at least one batch, in the order in which to install them. */
-    static List<List<Put>> batches(BackupListing listing) {
-        List<Put> ordered = listing.records().stream()
+    static void install(Catalog catalog, Lease lease, BackupListing listing) {
+        var staging = new Staging(UUID.randomUUID().toString(), lease.key());
+        catalog.update(snapshot -> lease.guard(requireEmpty(Transaction.on(snapshot)))
+                .deleteUnder(STAGED)
+                .put(STAGING, staging)
+                .build());
+        for (List<Put> batch : batches(listing)) {
+            proceed(catalog, lease, staging, change -> {
+                batch.forEach(record -> change.put(STAGED + record.key(), new RawValue(record.json()), record.roots()));
+                return change;
+            });
+        }
+        proceed(catalog, lease, staging, RestoreRules::reveal);
+    }
+
+    /** Deletes what a restore that broke off has staged, so that its files can be collected. */
+    static void discardAbandoned(Catalog catalog) {
+        if (isAbandoned(catalog.latest())) {
+            catalog.update(snapshot -> {
+                Transaction.Builder change = Transaction.on(snapshot).requireUnchanged(STAGING);
+                return (isAbandoned(snapshot) ? change.deleteUnder(STAGED).delete(STAGING) : change).build();
+            });
+        }
+    }
+
+    static Transaction.Builder requireEmpty(Transaction.Builder change) {
+        if (NAMED.stream().anyMatch(prefix -> change.snapshot().last(prefix).isPresent())) {
+            throw new ClusterException(
+                    "A backup can be restored only into a cluster with no schemas, tables or models");
+        }
+        NAMED.forEach(change::requireUnchangedUnder);
+        return change;
+    }
+
+    private static boolean isAbandoned(Snapshot snapshot) {
+        return snapshot.get(STAGING, Staging.class)
+                .filter(staging -> snapshot.get(staging.lease()).isEmpty())
+                .isPresent();
+    }
+
+    private static void proceed(
+            Catalog catalog, Lease lease, Staging staging, UnaryOperator<Transaction.Builder> step) {
+        catalog.update(snapshot -> {
+            Transaction.Builder change = lease.guard(requireEmpty(Transaction.on(snapshot)));
+            if (!snapshot.get(STAGING, Staging.class).equals(Optional.of(staging))) {
+                throw new ClusterException("Another restore has begun meanwhile, so this one has restored nothing");
+            }
+            return step.apply(change.requireUnchanged(STAGING)).build();
+        });
+    }
+
+    private static Transaction.Builder reveal(Transaction.Builder change) {
+        REPLACED.forEach(change::deleteUnder);
+        if (change.snapshot().get(PARTLY_RESTORED).isPresent()) {
+            change.snapshot().scan("").stream()
+                    .map(Entry::key)
+                    .filter(key -> !BackupListing.isOfTheCluster(key) && key.contains("/"))
+                    .map(key -> key.substring(0, key.indexOf('/') + 1))
+                    .distinct()
+                    .forEach(change::deleteUnder);
+        }
+        return change.moveUnder(STAGED, "").delete(STAGING).delete(PARTLY_RESTORED);
+    }
+
+    private static List<List<Put>> batches(BackupListing listing) {
+        List<Put> records = listing.records().stream()
                 .filter(record -> !BackupListing.isOfTheCluster(record.key()))
                 .map(record -> Rights.restored(record, listing.revision()))
-                .sorted(Comparator.comparingInt(record -> Iterables.indexOf(LAST, record.key()::startsWith)))
                 .toList();
-        List<List<Put>> batches = new ArrayList<>(List.of(new ArrayList<>()));
+        List<List<Put>> batches = new ArrayList<>();
         int characters = 0;
-        for (Put record : ordered) {
+        for (Put record : records) {
             int size = Json.write(record).length();
-            if (characters > 0 && characters + size > BATCH_CHARACTERS) {
+            if (batches.isEmpty() || characters + size > BATCH_CHARACTERS) {
                 batches.add(new ArrayList<>());
                 characters = 0;
             }
@@ -47,25 +124,5 @@ final class RestoreRules {
             characters += size;
         }
         return batches;
-    }
-
-    static Transaction.Builder install(Snapshot snapshot, String origin, List<Put> batch, boolean last) {
-        Transaction.Builder transaction = requireFresh(Transaction.on(snapshot), origin);
-        batch.forEach(record -> transaction.put(record.key(), new RawValue(record.json()), record.roots()));
-        return last ? transaction.delete(UNDER_WAY) : transaction.put(UNDER_WAY, origin);
-    }
-
-    static Transaction.Builder requireFresh(Transaction.Builder transaction, String origin) {
-        Snapshot snapshot = transaction.snapshot();
-        Optional<String> underWay = snapshot.get(UNDER_WAY, String.class);
-        boolean allowed = underWay.map(origin::equals)
-                .orElseGet(() ->
-                        NAMED.stream().allMatch(prefix -> snapshot.scan(prefix).isEmpty()));
-        if (!allowed) {
-            throw new ClusterException(
-                    "A backup can be restored only into a cluster with no schemas, tables or models");
-        }
-        NAMED.forEach(transaction::requireUnchangedUnder);
-        return transaction.requireUnchanged(UNDER_WAY);
     }
 }

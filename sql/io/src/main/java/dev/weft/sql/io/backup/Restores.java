@@ -3,7 +3,6 @@ package dev.weft.sql.io.backup;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -14,12 +13,11 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import io.airlift.log.Logger;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Takes a backup in, under one lease: each {@code file?copies=} and {@code manifest?copies=}, which get new references,
- * and last the {@code listing} that names them. It begins with {@code ?origin=}.
+ * and last the {@code listing} that names them.
  */
 final class Restores extends OpenTransfers<OpenLease> {
     private static final Logger LOG = Logger.get(Restores.class);
@@ -40,8 +38,7 @@ final class Restores extends OpenTransfers<OpenLease> {
 
     @Override
     OpenLease begin(Request request) {
-        RestoreRules.requireFresh(
-                Transaction.on(catalog.snapshot()), request.parameters().get("origin"));
+        RestoreRules.requireEmpty(Transaction.on(catalog.snapshot()));
         return store.openLease("weft restore");
     }
 
@@ -55,6 +52,14 @@ final class Restores extends OpenTransfers<OpenLease> {
             case "listing" -> json(install(open.lease(), read(request, BackupListing.class), request.user()));
             default -> throw new IllegalArgumentException("A restore has no step '%s'".formatted(step));
         };
+    }
+
+    @Override
+    void dropAbandoned() {
+        super.dropAbandoned();
+        if (catalog.isLeader()) {
+            RestoreRules.discardAbandoned(catalog);
+        }
     }
 
     private FileRef write(Lease lease, Request request) throws IOException {
@@ -71,13 +76,7 @@ final class Restores extends OpenTransfers<OpenLease> {
     }
 
     private String install(Lease lease, BackupListing listing, String user) {
-        List<List<Put>> batches = RestoreRules.batches(listing);
-        for (int index = 0; index < batches.size(); index++) {
-            List<Put> batch = batches.get(index);
-            boolean last = index == batches.size() - 1;
-            catalog.update(snapshot -> lease.guard(RestoreRules.install(snapshot, listing.origin(), batch, last))
-                    .build());
-        }
+        RestoreRules.install(catalog, lease, listing);
         LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());
         return listing.summary();
     }

@@ -3,57 +3,149 @@ package dev.weft.sql.io.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RestoreRulesTest {
+    private static final String NOT_EMPTY = "no schemas, tables or models";
+
     private final Catalog catalog = new MemoryCatalog();
-    private final BackupListing listing = new BackupListing(
-            "old",
-            7,
-            Instant.EPOCH,
-            IntStream.range(0, 3000)
-                    .mapToObj(n ->
-                            new Put((n % 2 == 0 ? "model/" : "version/") + n, Json.write("\"".repeat(200)), List.of()))
-                    .toList(),
-            Map.of());
+    private final BackupListing monday = listing(7, 3000);
+    private final BackupListing tuesday = listing(8, 2000);
 
     @Test
-    void aRestoreThatBrokeOffIsFinishedOnlyByTheSameBackup() {
-        List<List<Put>> batches = RestoreRules.batches(listing);
-        assertThat(batches).hasSizeGreaterThan(2);
-        for (List<Put> batch : batches.subList(0, batches.size() - 1)) {
-            install(listing.origin(), batch, false);
-            if (!catalog.snapshot().scan("model/").isEmpty()) {
-                assertThat(catalog.snapshot().scan("version/")).hasSize(1500);
-            }
-        }
-        assertThatThrownBy(() -> install("other@7", List.of(), true))
-                .hasMessageContaining("no schemas, tables or models");
-
-        batches.forEach(batch -> install(listing.origin(), batch, batch == batches.getLast()));
-        assertThat(Set.copyOf(BackupListing.of("new", catalog.snapshot(), Instant.EPOCH)
-                        .records()))
-                .isEqualTo(Set.copyOf(listing.records()));
-        assertThatThrownBy(() -> install(listing.origin(), List.of(), true))
-                .hasMessageContaining("no schemas, tables or models");
+    void aRestoreAppearsWholeOrNotAtAll() {
+        restore(monday, () -> assertThat(contents().size()).isZero());
+        assertThat(contents()).isEqualTo(Set.copyOf(monday.records()));
+        assertThat(catalog.snapshot().scan("restore/")).isEmpty();
+        assertThatThrownBy(() -> restore(monday, () -> {})).hasMessageContaining(NOT_EMPTY);
     }
 
-    private void install(String origin, List<Put> batch, boolean last) {
-        catalog.update(snapshot -> {
-            Transaction transaction =
-                    RestoreRules.install(snapshot, origin, batch, last).build();
-            assertThat(Json.toBytes(transaction).length).isLessThan(1 << 20);
-            return transaction;
+    @Test
+    void whatIsWrittenAfterARestoreBrokeOffIsNeverOverwritten() {
+        breakOff(monday);
+        put("model/2998", "confirmed");
+
+        assertThatThrownBy(() -> restore(monday, () -> {})).hasMessageContaining(NOT_EMPTY);
+        assertThat(catalog.snapshot().get("model/2998", String.class)).hasValue("confirmed");
+    }
+
+    @Test
+    void whatIsWrittenDuringARestoreIsNeverOverwritten() {
+        var commits = new AtomicInteger();
+        assertThatThrownBy(() -> restore(monday, () -> {
+                    if (commits.incrementAndGet() == 3) {
+                        put("model/2998", "confirmed");
+                    }
+                }))
+                .hasMessageContaining(NOT_EMPTY);
+        assertThat(contents()).containsExactly(new Put("model/2998", Json.write("confirmed"), List.of()));
+    }
+
+    @Test
+    void anyBackupCanFollowARestoreThatBrokeOff() {
+        breakOff(monday);
+        restore(tuesday, () -> {});
+        assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
+    }
+
+    @Test
+    void whatIsStagedGoesWithItsLease() {
+        breakOff(monday);
+        RestoreRules.discardAbandoned(catalog);
+        assertThat(catalog.snapshot().scan("restore/staged/")).isNotEmpty();
+
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).deleteUnder("store/lease/").build());
+        RestoreRules.discardAbandoned(catalog);
+        assertThat(catalog.snapshot().scan("")).isEmpty();
+    }
+
+    @Test
+    void ofTwoRestoresAtOnceTheEarlierGivesWay() {
+        var commits = new AtomicInteger();
+        assertThatThrownBy(() -> restore(monday, () -> {
+                    if (commits.incrementAndGet() == 3) {
+                        breakOff(tuesday);
+                    }
+                }))
+                .hasMessageContaining("Another restore has begun");
+        assertThat(contents()).isEmpty();
+    }
+
+    @Test
+    void whatAnEarlierReleaseLeftOfABrokenRestoreGoes() {
+        put("restore/origin", "other@3");
+        put("version/orphan", "of a model that never arrived");
+        restore(tuesday, () -> {});
+        assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
+        assertThat(catalog.snapshot().scan("restore/")).isEmpty();
+    }
+
+    @Test
+    void theClustersOwnUsersGrantsAndCatalogsGo() {
+        List.of("account/tester", "rights/schema/main", "attached/trial").forEach(key -> put(key, "of the trial"));
+        restore(tuesday, () -> {});
+        assertThat(catalog.snapshot().scan("account/")).isEmpty();
+        assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
+    }
+
+    private static BackupListing listing(long revision, int records) {
+        return new BackupListing(
+                "old",
+                revision,
+                Instant.EPOCH,
+                IntStream.range(0, records)
+                        .mapToObj(n -> new Put(
+                                (n % 2 == 0 ? "model/" : "version/") + n, Json.write("\"".repeat(200)), List.of()))
+                        .toList(),
+                Map.of());
+    }
+
+    private void breakOff(BackupListing listing) {
+        var commits = new AtomicInteger();
+        assertThatThrownBy(() -> restore(listing, () -> {
+                    if (commits.incrementAndGet() == 7) {
+                        throw new IllegalStateException("The gateway died");
+                    }
+                }))
+                .hasMessage("The gateway died");
+    }
+
+    private void restore(BackupListing listing, Runnable beforeEachCommit) {
+        long revision = catalog.snapshot().revision();
+        var lease = new Lease("store/lease/" + revision, revision);
+        put(lease.key(), "open");
+        Catalog watched = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            beforeEachCommit.run();
+            try {
+                return method.invoke(catalog, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
         });
+        RestoreRules.install(watched, lease, listing);
+    }
+
+    private Set<Put> contents() {
+        return Set.copyOf(
+                BackupListing.of("new", catalog.snapshot(), Instant.EPOCH).records());
+    }
+
+    private void put(String key, String value) {
+        catalog.update(snapshot -> Transaction.on(snapshot).put(key, value).build());
     }
 }
