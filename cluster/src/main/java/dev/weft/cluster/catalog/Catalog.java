@@ -55,13 +55,26 @@ public interface Catalog {
         for (int attempt = 1; attempt <= attemptsMax; attempt++) {
             Snapshot snapshot = snapshot();
             Transaction transaction = rule.apply(snapshot);
-            if (transaction.writesNothing() || resolve(transaction).committed()) {
+            if (transaction.writesNothing() || send(snapshot, transaction)) {
                 return snapshot;
             }
             // Rivals that retry in step would conflict again.
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(attempt, 50) * 1_000_000L));
         }
         throw new TooManyConflicts();
+    }
+
+    /** Tells whether a transaction was committed. The thread's {@link CommitWitness} sees it before and after. */
+    private boolean send(Snapshot base, Transaction transaction) {
+        if (!CommitWitness.CURRENT.isBound()) {
+            return resolve(transaction).committed();
+        }
+        // One that is too large to send must fail before the witness takes it for sent.
+        transaction.encode();
+        CommitWitness witness = CommitWitness.CURRENT.get();
+        boolean committed = resolve(witness.sending(base, transaction)).committed();
+        witness.decided(committed);
+        return committed;
     }
 
     /** Sends a transaction until its fate is known, for about half a minute, which covers a gateway's restart. */

@@ -97,6 +97,13 @@ public record Transaction(
         return json;
     }
 
+    /** The same transaction with one more condition. */
+    public Transaction requiring(Condition condition) {
+        List<Condition> all = new ArrayList<>(conditions);
+        all.add(condition);
+        return new Transaction(requestId, baseRevision, all, puts, deletes);
+    }
+
     public boolean writesNothing() {
         return puts.isEmpty() && deletes.isEmpty() && sweeps.isEmpty();
     }

@@ -13,10 +13,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jline.terminal.Terminal;
 
 /** Runs statements on one connection. Rows go to standard output, and everything else to standard error. */
 public final class ShellSession implements AutoCloseable {
+    /** How statements begin that are certain to change nothing. The driver never tells what became of a cancelled one. */
+    private static final Pattern READING = Pattern.compile("(?i)\\s*(SELECT|WITH|VALUES|TABLE|SHOW|DESCRIBE)\\b");
+
     private final Gateway gateway;
     private final Connection connection;
     private final RowOutput out = new RowOutput();
@@ -79,6 +83,7 @@ public final class ShellSession implements AutoCloseable {
             long startNanos = System.nanoTime();
             String outcome = gatewayWatchdog.guard(_ -> execute(piece.sql(), endWatch));
             endWatch.run();
+            // The driver ends a cancelled statement quietly, as if it had succeeded.
             if (canceller.wasCancelled()) {
                 throw new SQLException("cancelled");
             }
@@ -87,8 +92,9 @@ public final class ShellSession implements AutoCloseable {
             }
             return true;
         } catch (SQLException e) {
-            problem =
-                    canceller.wasCancelled() ? cancellation(watch) : ErrorReport.of(Gateway.describe(e), piece, source);
+            problem = canceller.wasCancelled()
+                    ? cancellation(piece, watch)
+                    : ErrorReport.of(Gateway.describe(e), piece, source);
         } catch (GatewayLost e) {
             problem =
                     ErrorReport.of(e.getMessage() + ". The statement may or may not have taken effect", piece, source);
@@ -126,10 +132,13 @@ public final class ShellSession implements AutoCloseable {
         return String.format(Locale.ROOT, count == 1 ? "%d row" : "%,d rows", count);
     }
 
-    private static String cancellation(Optional<TrainingWatch> watch) {
+    private static String cancellation(Piece piece, Optional<TrainingWatch> watch) {
         return watch.map(training ->
                         "No longer waiting. The job goes on; STOP TRAINING " + training.model() + " ends it.")
-                .orElse("Cancelled.");
+                .orElse(
+                        READING.matcher(piece.sql()).lookingAt()
+                                ? "Cancelled."
+                                : "Cancelled. A write may or may not have taken effect; send SETTLE WRITES and look before repeating it.");
     }
 
     @Override

@@ -20,7 +20,7 @@ export function openSqlBox(client) {
       showTable('#sql .rows', result.rows, columns, '');
       report(`${summary(result)}, ${((performance.now() - start) / 1000).toFixed(2)} s`);
     } catch (error) {
-      report(running.signal.aborted ? 'Cancelled. A job goes on until STOP TRAINING.' : error.message, true);
+      report(running.signal.aborted ? 'Cancelled. A write may or may not have taken effect, and a job goes on until STOP TRAINING.' : error.message, true);
     }
     running = null;
     button.textContent = 'Run';

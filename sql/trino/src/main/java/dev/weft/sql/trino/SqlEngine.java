@@ -15,6 +15,8 @@ import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.tables.connector.scope.SettleWrites;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
@@ -91,12 +93,15 @@ public final class SqlEngine implements AutoCloseable {
             ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
-        OpenScopes scopes = new OpenScopes(store);
+        OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), System::nanoTime));
         var credentials = new Credentials(node.secret());
         var lake = new LakeConnectors(access, credentials, scopes.outcomes(), settings.directory());
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(
-                Stream.concat(extensions.stream(), Stream.of(catalogStatements)).toList(), store);
+                Stream.concat(extensions.stream(), Stream.of(catalogStatements, new SettleWrites(node.catalog())))
+                        .toList(),
+                store,
+                scopes);
         // Where there are more processors than training uses, the compiler and the collector take nothing from it.
         boolean spareCores =
                 Runtime.getRuntime().availableProcessors() > node.self().cores();

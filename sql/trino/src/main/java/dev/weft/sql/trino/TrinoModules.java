@@ -59,6 +59,7 @@ import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.BoundedPreparedStatements;
+import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RetryAdvice;
 import dev.weft.sql.trino.web.StartupGate;
@@ -162,6 +163,7 @@ final class TrinoModules {
                 bindGateway(binder, node, listenerSettings, scopes);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
+                jaxrsBinder(binder).bindInstance(new ListeningClients(scopes.outcomes()));
                 jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
                 jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret())));
                 jaxrsBinder(binder).bind(StartupGate.class);

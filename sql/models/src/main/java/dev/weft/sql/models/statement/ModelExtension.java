@@ -29,10 +29,11 @@ public final class ModelExtension implements Extension {
         List<List<Object>> run(Command.Context context) throws InterruptedException;
     }
 
-    private record ModelCommand(List<ColumnMetadata> columns, Weight weight, boolean isUpdate, Body body)
+    private record ModelCommand(
+            List<ColumnMetadata> columns, Weight weight, boolean isUpdate, boolean onlyReads, Body body)
             implements Command {
         ModelCommand(List<ColumnMetadata> columns, Body body) {
-            this(columns, Weight.BRIEF, false, body);
+            this(columns, Weight.BRIEF, false, false, body);
         }
 
         @Override
@@ -80,7 +81,12 @@ public final class ModelExtension implements Extension {
         boolean isUpdate = statement instanceof ModelStatement.CreateModel
                 || statement instanceof ModelStatement.Train
                 || statement instanceof ModelStatement.StopTraining;
-        return new ModelCommand(command.columns(), weight, isUpdate, context -> {
+        boolean onlyReads = switch (statement) {
+            case ModelStatement.ShowModels _, ModelStatement.ShowCreateModel _, ModelStatement.ShowSchedules _ -> true;
+            case ModelStatement.Explain explain -> !explain.analyze();
+            default -> false;
+        };
+        return new ModelCommand(command.columns(), weight, isUpdate, onlyReads, context -> {
             guard.check(statement, context.scope());
             try {
                 return command.body().run(context);

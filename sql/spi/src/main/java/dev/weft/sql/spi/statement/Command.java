@@ -30,6 +30,11 @@ public interface Command {
         return false;
     }
 
+    /** Whether it changes nothing. Only such a command may run inside a transaction, whose snapshot it then sees. */
+    default boolean onlyReads() {
+        return false;
+    }
+
     /** The shape of the result. With no columns, clients see a statement like CREATE TABLE rather than a query. */
     List<ColumnMetadata> columns();
 

@@ -53,6 +53,11 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             }
 
             @Override
+            public boolean onlyReads() {
+                return statement instanceof ShowAccounts || statement instanceof ShowGrants;
+            }
+
+            @Override
             public List<List<Object>> run(Context context) {
                 // The statement is parsed again, since only now is the client's schema known.
                 AccessStatement resolved =

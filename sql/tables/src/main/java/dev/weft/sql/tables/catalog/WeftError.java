@@ -25,7 +25,8 @@ public enum WeftError implements ErrorCodeSupplier {
     /** The error for an outage in a statement that makes its one commit through {@code Catalog.update}. */
     public static TrinoException ofCommand(CatalogUnavailable outage) {
         return outage instanceof CatalogUnavailable.DuringCommit
-                ? OUTCOME_UNKNOWN.withoutRestart(outage.getMessage() + "; look before repeating it", outage)
+                ? OUTCOME_UNKNOWN.withoutRestart(
+                        outage.getMessage() + "; send SETTLE WRITES and look before repeating it", outage)
                 : CATALOG_UNAVAILABLE.withoutRestart(
                         outage.getMessage() + "; nothing was changed, and the statement can be retried", outage);
     }

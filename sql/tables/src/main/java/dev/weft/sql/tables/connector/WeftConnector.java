@@ -106,13 +106,13 @@ public final class WeftConnector implements Connector {
 
     @Override
     public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-        return new WeftMetadata(
+        ConnectorMetadata metadata = new WeftMetadata(
                 handleResolver.scope(transaction, session),
                 handleResolver.names(transaction, session),
                 definitions,
                 manifestTree,
-                committer,
-                handleResolver.scopes().outcomes());
+                committer);
+        return handleResolver.scopes().outcomes().witnessing(metadata);
     }
 
     @Override

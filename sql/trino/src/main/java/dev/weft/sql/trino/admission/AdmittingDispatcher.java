@@ -5,6 +5,8 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.Tracer;
 import io.trino.dispatcher.DispatchExecutor;
@@ -16,6 +18,7 @@ import io.trino.event.QueryMonitor;
 import io.trino.execution.QueryIdGenerator;
 import io.trino.execution.QueryManagerConfig;
 import io.trino.execution.QueryPreparer;
+import io.trino.execution.QueryState;
 import io.trino.execution.resourcegroups.ResourceGroupManager;
 import io.trino.metadata.SessionPropertyManager;
 import io.trino.security.AccessControl;
@@ -29,11 +32,13 @@ import io.trino.spi.QueryId;
 public final class AdmittingDispatcher extends DispatchManager {
     private final Admission admission;
     private final OpenTransactions transactions;
+    private final WriteOutcomes outcomes;
 
     @Inject
     AdmittingDispatcher(
             Admission admission,
             OpenTransactions transactions,
+            OpenScopes scopes,
             QueryIdGenerator ids,
             QueryPreparer preparer,
             ResourceGroupManager<?> groups,
@@ -63,6 +68,7 @@ public final class AdmittingDispatcher extends DispatchManager {
                 monitor);
         this.admission = admission;
         this.transactions = transactions;
+        this.outcomes = scopes.outcomes();
     }
 
     @Override
@@ -77,5 +83,10 @@ public final class AdmittingDispatcher extends DispatchManager {
     private void track(DispatchQuery query) {
         admission.track(query);
         transactions.watch(query);
+        query.addStateChangeListener(state -> {
+            if (state == QueryState.FAILED) {
+                outcomes.ruleOutCommit(query.getQueryId().id());
+            }
+        });
     }
 }

@@ -194,11 +194,8 @@ public final class LakeConnectors implements Plugin {
         /** Notes when a commit begins, so that a client is never told to repeat a write that may have happened. */
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            ConnectorMetadata metadata = base.getMetadata(session, transaction);
+            ConnectorMetadata metadata = outcomes.witnessingAttached(base.getMetadata(session, transaction));
             return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
-                if (method.getName().startsWith("finish") && arguments[0] instanceof ConnectorSession writer) {
-                    outcomes.beginCommit(writer.getQueryId());
-                }
                 // Each node writes the rows that it reads. Otherwise a copy starts on one node, and spreads only
                 // slowly.
                 if (method.getReturnType() == WriterScalingOptions.class) {

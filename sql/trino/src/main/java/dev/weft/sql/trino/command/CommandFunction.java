@@ -1,11 +1,14 @@
 package dev.weft.sql.trino.command;
 
+import static io.trino.spi.StandardErrorCode.AUTOCOMMIT_WRITE_CONFLICT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.statement.ResultRows;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
@@ -54,13 +57,20 @@ public final class CommandFunction extends TableFunction<Commands.Call> implemen
                 .map(name -> Arguments.text(arguments, name).orElse(null))
                 .toList();
         Command command = commands.parse(values.get(0));
+        Optional<ConnectorScope> shared =
+                Optional.of((ConnectorScope) transaction).filter(ConnectorScope::spansStatements);
+        if (shared.isPresent() && !command.onlyReads()) {
+            throw new TrinoException(
+                    AUTOCOMMIT_WRITE_CONFLICT,
+                    "This statement writes, so it cannot run inside a transaction; end that, or switch auto-commit on");
+        }
         List<Descriptor.Field> fields = command.columns().stream()
                 .map(column -> new Descriptor.Field(column.getName(), Optional.of(column.getType())))
                 .toList();
         commands.announce(session, command);
         return TableFunctionAnalysis.builder()
                 .returnedType(new Descriptor(fields))
-                .handle(Commands.Call.of(values.get(0), values.get(1), values.get(2)))
+                .handle(Commands.Call.of(values.get(0), values.get(1), values.get(2), shared))
                 .build();
     }
 

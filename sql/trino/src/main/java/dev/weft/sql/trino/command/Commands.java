@@ -13,6 +13,7 @@ import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.store.Store;
 import io.trino.dispatcher.DispatchManager;
@@ -41,6 +42,7 @@ public final class Commands {
 
     private final List<Extension> extensions;
     private final Store store;
+    private final OpenScopes scopes;
     private final Map<String, CompletableFuture<List<List<Object>>>> running = new ConcurrentHashMap<>();
     /**
      * The ids of the queries that return a command's rows, and whether each is answered as an update. The most recently used are kept, and a client that waits
@@ -53,18 +55,25 @@ public final class Commands {
     private volatile Admission admission;
     private volatile BiConsumer<BasicQueryInfo, Call> witness = (_, _) -> {};
 
-    /** A statement's text, and the catalog and schema in which its names resolve. */
-    public record Call(String id, String sql, String catalog, String schema) implements ConnectorTableFunctionHandle {
-        static Call of(String sql, String catalog, String schema) {
+    /**
+     * A statement's text, and the catalog and schema in which its names resolve.
+     *
+     * @param transaction the scope of the transaction that the client has begun, if it has
+     */
+    public record Call(String id, String sql, String catalog, String schema, Optional<ConnectorScope> transaction)
+            implements ConnectorTableFunctionHandle {
+        static Call of(String sql, String catalog, String schema, Optional<ConnectorScope> transaction) {
             return new Call(
                     UUID.randomUUID().toString(),
                     sql,
                     Objects.requireNonNullElse(catalog, WeftConnector.NAME),
-                    Objects.requireNonNullElse(schema, Tables.DEFAULT_SCHEMA));
+                    Objects.requireNonNullElse(schema, Tables.DEFAULT_SCHEMA),
+                    transaction);
         }
     }
 
-    public Commands(List<Extension> extensions, Store store) {
+    public Commands(List<Extension> extensions, Store store, OpenScopes scopes) {
+        this.scopes = scopes;
         this.extensions = extensions;
         this.store = store;
     }
@@ -172,11 +181,13 @@ public final class Commands {
     }
 
     private void runToEnd(ConnectorSession session, String sql, String catalog, String schema) {
-        await(start(session, Call.of(sql, catalog, schema)));
+        await(start(session, Call.of(sql, catalog, schema, Optional.empty())));
     }
 
     private void run(ConnectorSession session, Call call, CompletableFuture<List<List<Object>>> result) {
-        try (ConnectorScope scope = new ConnectorScope(store)) {
+        try (ConnectorScope own = new ConnectorScope(store)) {
+            ConnectorScope scope =
+                    call.transaction().map(handle -> scopes.of(handle, session)).orElse(own);
             SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
             scope.identify(session.getUser());
             Command command = parse(call.sql());
@@ -186,7 +197,8 @@ public final class Commands {
                 case SCANNING -> admission.awaitScanLane(new QueryId(session.getQueryId()));
                 case WAITING -> admission.leaveLane(new QueryId(session.getQueryId()));
             }
-            result.complete(command.run(new Command.Context(session, call.catalog(), call.schema(), scope)));
+            var context = new Command.Context(session, call.catalog(), call.schema(), scope);
+            result.complete(scopes.outcomes().witnessing(session, () -> command.run(context)));
         } catch (TrinoException e) {
             result.completeExceptionally(e);
         } catch (Throwable e) {

@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Has the last word on whether a statement that was failed from outside can be sent again. The code that fails a query
- * for a lost node or a full heap cannot know whether a commit had begun, and Trino's own errors give no advice at all.
+ * Has the last word on whether a statement that failed has changed anything, and can be sent again. The code that fails
+ * a query from outside, for a lost node, a time limit or a cancellation, cannot know whether a commit had begun, and
+ * Trino's own errors give no advice at all.
  */
 public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFilter {
     private static final Map<String, ErrorCodeSupplier> FROM_OUTSIDE = Maps.uniqueIndex(
@@ -32,7 +33,7 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
             code -> code.toErrorCode().getName());
     private static final String SEND_AGAIN = "the statement can be retried";
     private static final String LOOK_FIRST =
-            "The statement was interrupted at its commit. The change may or may not have been made, so look before repeating it";
+            "The statement was interrupted (%s) after its commit had begun. The change may or may not have been made, so send SETTLE WRITES and look before repeating it";
 
     @Override
     public void filter(ContainerRequestContext request, ContainerResponseContext response) {
@@ -53,14 +54,14 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
     }
 
     QueryError advised(String queryId, QueryError error) {
-        ErrorCodeSupplier code = FROM_OUTSIDE.get(error.getErrorName());
-        if (code == null) {
-            return error;
+        String name = error.getErrorName();
+        if (outcomes.ruleOutCommit(queryId) != WriteOutcomes.Outcome.NOTHING) {
+            return name.equals(WeftError.OUTCOME_UNKNOWN.name()) || outcomes.isOwnError(queryId, name)
+                    ? error
+                    : QueryErrors.of(WeftError.OUTCOME_UNKNOWN, LOOK_FIRST.formatted(name));
         }
-        if (!outcomes.ruleOutCommit(queryId)) {
-            return QueryErrors.of(WeftError.OUTCOME_UNKNOWN, LOOK_FIRST);
-        }
-        return error.getMessage().contains(SEND_AGAIN)
+        ErrorCodeSupplier code = FROM_OUTSIDE.get(name);
+        return code == null || error.getMessage().contains(SEND_AGAIN)
                 ? error
                 : QueryErrors.of(code, error.getMessage() + "; " + SEND_AGAIN);
     }

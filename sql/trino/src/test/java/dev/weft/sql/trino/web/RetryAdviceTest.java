@@ -1,41 +1,82 @@
 package dev.weft.sql.trino.web;
 
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
+import dev.weft.testkit.MemoryCluster;
 import io.trino.client.QueryError;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetryAdviceTest {
     private static final String QUERY = "query";
+    private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> QUERY);
 
-    private final WriteOutcomes outcomes = new WriteOutcomes();
+    private final Catalog catalog = new MemoryCluster().addNode().catalog();
+    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, () -> 0);
     private final RetryAdvice advice = new RetryAdvice(outcomes);
 
+    RetryAdviceTest() {
+        outcomes.replied(QUERY, "next");
+        outcomes.asked(QUERY, "next");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"NODE_FAILED", "CLUSTER_OUT_OF_MEMORY", "REMOTE_HOST_GONE"})
+    @ValueSource(
+            strings = {
+                "NODE_FAILED",
+                "CLUSTER_OUT_OF_MEMORY",
+                "REMOTE_HOST_GONE",
+                "USER_CANCELED",
+                "ADMINISTRATIVELY_KILLED",
+                "EXCEEDED_TIME_LIMIT",
+                "ABANDONED_QUERY",
+                "GENERIC_INTERNAL_ERROR"
+            })
     void aWriteThatHasBegunToCommitIsNotToBeSentAgain(String error) {
-        outcomes.beginCommit(QUERY);
+        write();
 
         assertThat(toldAfter(error)).isEqualTo("OUTCOME_UNKNOWN");
     }
 
-    @Test
-    void aWriteThatIsToBeSentAgainCannotCommit() {
-        assertThat(toldAfter("NODE_FAILED")).isEqualTo("NODE_FAILED");
+    @ParameterizedTest
+    @ValueSource(strings = {"NODE_FAILED", "ADMINISTRATIVELY_KILLED"})
+    void aWriteThatIsToBeSentAgainCannotCommit(String error) {
+        assertThat(toldAfter(error)).isEqualTo(error);
 
-        assertThatThrownBy(() -> outcomes.beginCommit(QUERY)).hasMessage("The statement has ended");
-        assertThat(toldAfter("NODE_FAILED")).isEqualTo("NODE_FAILED");
+        assertThatThrownBy(this::write).hasMessage("The statement has ended");
+        assertThat(catalog.snapshot().get("row")).isEmpty();
+        assertThat(toldAfter(error)).isEqualTo(error);
     }
 
     @Test
     void aCommitThatFailsSpeaksForItself() {
-        outcomes.beginCommit(QUERY);
+        assertThatThrownBy(() -> outcomes.witnessing(
+                SESSION,
+                () -> catalog.update(snapshot -> Transaction.on(snapshot)
+                        .requirePresent("absent")
+                        .put("row", 1)
+                        .build())));
 
         assertThat(toldAfter("TRANSACTION_CONFLICT")).isEqualTo("TRANSACTION_CONFLICT");
+    }
+
+    @Test
+    void aCommandThatFailsAfterItsCommitSpeaksForItself() {
+        assertThatThrownBy(() -> outcomes.witnessing(SESSION, () -> {
+            write();
+            throw new TrinoException(GENERIC_USER_ERROR, "The job failed");
+        }));
+
+        assertThat(toldAfter("GENERIC_USER_ERROR")).isEqualTo("GENERIC_USER_ERROR");
     }
 
     @Test
@@ -44,6 +85,13 @@ final class RetryAdviceTest {
 
         assertThat(advised.getMessage()).isEqualTo("It failed; the statement can be retried");
         assertThat(advice.advised(QUERY, advised)).isSameAs(advised);
+    }
+
+    private void write() {
+        outcomes.witnessing(
+                SESSION,
+                () -> catalog.update(
+                        snapshot -> Transaction.on(snapshot).put("row", 1).build()));
     }
 
     private String toldAfter(String error) {

@@ -16,7 +16,6 @@ import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
-import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.tables.connector.write.Fragments;
 import dev.weft.sql.tables.connector.write.WriterRouting;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
@@ -51,17 +50,13 @@ public final class WeftMetadata extends DefiningMetadata {
     private static final WeftColumn ROW_ID =
             new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
 
-    private final WriteOutcomes outcomes;
-
     public WeftMetadata(
             ConnectorScope scope,
             NameResolver nameResolver,
             TableDefinitions definitions,
             ManifestTree manifestTree,
-            TableCommitter committer,
-            WriteOutcomes outcomes) {
+            TableCommitter committer) {
         super(scope, nameResolver, definitions, manifestTree, committer);
-        this.outcomes = outcomes;
     }
 
     @Override
@@ -109,18 +104,17 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committing(session)
-                .create(
-                        write.name(),
-                        write.table(),
-                        write.replace(),
-                        write.lease(),
-                        Fragments.decode(fragments),
-                        claim(session, write.name())
-                                .andThen(change -> nameResolver
-                                        .scanned(write.name())
-                                        .ifPresent(seen ->
-                                                TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
+        committer.create(
+                write.name(),
+                write.table(),
+                write.replace(),
+                write.lease(),
+                Fragments.decode(fragments),
+                claim(session, write.name())
+                        .andThen(change -> nameResolver
+                                .scanned(write.name())
+                                .ifPresent(
+                                        seen -> TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
         return Optional.empty();
     }
 
@@ -139,14 +133,13 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committing(session)
-                .change(
-                        write.name(),
-                        write.table(),
-                        TableOperation.INSERT,
-                        write.lease(),
-                        Fragments.decode(fragments),
-                        _ -> false);
+        committer.change(
+                write.name(),
+                write.table(),
+                TableOperation.INSERT,
+                write.lease(),
+                Fragments.decode(fragments),
+                _ -> false);
         return Optional.empty();
     }
 
@@ -184,14 +177,13 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committing(session)
-                .change(
-                        write.name(),
-                        write.table(),
-                        TableOperation.CHANGE,
-                        write.lease(),
-                        Fragments.decode(fragments),
-                        write.scannedFiles());
+        committer.change(
+                write.name(),
+                write.table(),
+                TableOperation.CHANGE,
+                write.lease(),
+                Fragments.decode(fragments),
+                write.scannedFiles());
     }
 
     @Override
@@ -202,7 +194,7 @@ public final class WeftMetadata extends DefiningMetadata {
     @Override
     public OptionalLong executeDelete(ConnectorSession session, ConnectorTableHandle table) {
         ResolvedTable.Stored stored = nameResolver.writable(table);
-        return OptionalLong.of(committing(session).truncate(stored.name(), stored.table()));
+        return OptionalLong.of(committer.truncate(stored.name(), stored.table()));
     }
 
     @Override
@@ -256,25 +248,14 @@ public final class WeftMetadata extends DefiningMetadata {
                 written.added(),
                 written.distinct(),
                 read.stream().map(ManifestEntry::ref).toList());
-        committing(session)
-                .change(
-                        write.name(),
-                        write.table(),
-                        TableOperation.OPTIMIZE,
-                        write.lease(),
-                        changes,
-                        write.scannedFiles());
+        committer.change(
+                write.name(), write.table(), TableOperation.OPTIMIZE, write.lease(), changes, write.scannedFiles());
         return Map.of("files_read", (long) read.size(), "files_written", (long)
                 written.added().size());
     }
 
     private static long rows(List<ManifestEntry> files) {
         return files.stream().mapToLong(file -> file.tree().rows()).sum();
-    }
-
-    private TableCommitter committing(ConnectorSession session) {
-        outcomes.beginCommit(session.getQueryId());
-        return committer;
     }
 
     private WriteHandle beginWrite(

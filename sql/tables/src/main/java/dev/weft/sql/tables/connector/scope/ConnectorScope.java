@@ -128,6 +128,11 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         }
     }
 
+    /** Whether this is the scope of a transaction that a client began, which more statements may follow. */
+    public synchronized boolean spansStatements() {
+        return !oneStatement;
+    }
+
     synchronized void limitToOneStatement() {
         oneStatement = true;
     }

@@ -18,9 +18,10 @@ public final class OpenScopes {
     private final Store store;
     private final Map<String, ConnectorScope> open = new ConcurrentHashMap<>();
     private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
-    private final WriteOutcomes outcomes = new WriteOutcomes();
+    private final WriteOutcomes outcomes;
 
-    public OpenScopes(Store store) {
+    public OpenScopes(Store store, WriteOutcomes outcomes) {
+        this.outcomes = outcomes;
         this.store = store;
     }
 

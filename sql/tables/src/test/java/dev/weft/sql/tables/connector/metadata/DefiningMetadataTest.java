@@ -13,7 +13,6 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
-import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
@@ -44,8 +43,7 @@ final class DefiningMetadataTest {
         createAs("ann");
         scope = new ConnectorScope(store);
         scope.snapshot();
-        statement = new WeftMetadata(
-                scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer, new WriteOutcomes());
+        statement = new WeftMetadata(scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer);
     }
 
     @AfterEach

@@ -1,0 +1,66 @@
+package dev.weft.sql.tables.connector.scope;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Condition;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.tables.catalog.WeftError;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * {@code SETTLE WRITES}, after which no statement of the same user can commit whose client had stopped listening. It
+ * only rewrites the user's fence, a key in the catalog. Each statement's commit requires that the fence is unchanged,
+ * and is sent only if the client has listened since it last changed. No clock is involved, so this holds also for a
+ * commit that is delayed in a paused gateway or in the network.
+ */
+public record SettleWrites(Catalog catalog) implements Extension, Command {
+    private static final String FENCES = "settled/";
+
+    /** The revision at which a user last settled, or zero. */
+    static long revision(Snapshot snapshot, String user) {
+        return snapshot.get(FENCES + user).map(Entry::revision).orElse(0L);
+    }
+
+    static Condition notSince(Snapshot snapshot, String user) {
+        long revision = revision(snapshot, user);
+        return revision == 0 ? new Condition.Absent(FENCES + user) : new Condition.AtRevision(FENCES + user, revision);
+    }
+
+    @Override
+    public Optional<Command> command(String sql) {
+        Tokens tokens = new Tokens(sql);
+        if (!tokens.accept("SETTLE")) {
+            return Optional.empty();
+        }
+        tokens.expect("WRITES");
+        tokens.expectEnd();
+        return Optional.of(this);
+    }
+
+    @Override
+    public List<ColumnMetadata> columns() {
+        return List.of();
+    }
+
+    @Override
+    public List<List<Object>> run(Context context) {
+        try {
+            settle(context.scope().user());
+        } catch (CatalogUnavailable e) {
+            throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(e.getMessage() + "; the statement can be retried", e);
+        }
+        return List.of();
+    }
+
+    void settle(String user) {
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).put(FENCES + user, true).build());
+    }
+}

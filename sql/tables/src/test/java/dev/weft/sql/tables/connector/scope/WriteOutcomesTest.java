@@ -1,0 +1,102 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CommitWitness;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
+import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.connector.ConnectorSession;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class WriteOutcomesTest {
+    /** Both the statement's id and its user. */
+    private static final String ANN = "ann";
+
+    private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> ANN);
+
+    private final Catalog catalog = new MemoryCluster().addNode().catalog();
+    private final Semaphore looksAtClock = new Semaphore(0);
+    private volatile long nowNanos;
+    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, () -> {
+        looksAtClock.release();
+        return nowNanos;
+    });
+
+    WriteOutcomesTest() {
+        outcomes.replied(ANN, "first");
+        outcomes.asked(ANN, "first");
+        outcomes.replied(ANN, "second");
+    }
+
+    @Test
+    void aWriteWaitsForASilentClient() {
+        nowNanos += ClientPresence.SILENCE_MAX.toNanos();
+        CompletableFuture<Snapshot> write = writeThatWaits();
+
+        outcomes.asked(ANN, "second");
+
+        write.join();
+        assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void aRequestFromBeforeTheSettlingDoesNotLetAWriteCommit() {
+        new SettleWrites(catalog).settle(ANN);
+        // A gateway that was paused reads this only now.
+        outcomes.asked(ANN, "second");
+        CompletableFuture<Snapshot> write = writeThatWaits();
+
+        assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.NOTHING);
+        assertThatThrownBy(write::join).hasRootCauseMessage("The statement has ended");
+        assertThat(catalog.snapshot().get("row")).isEmpty();
+    }
+
+    @Test
+    void aClientThatStillListensOutlastsTheSettling() {
+        new SettleWrites(catalog).settle(ANN);
+        CompletableFuture<Snapshot> write = writeThatWaits();
+
+        outcomes.replied(ANN, "third");
+        outcomes.asked(ANN, "third");
+
+        write.join();
+        assertThat(catalog.snapshot().get("row")).isPresent();
+    }
+
+    @Test
+    void aCommitThatIsOnItsWayIsFencedOff() {
+        Snapshot base = catalog.snapshot();
+        Transaction sent =
+                outcomes.witnessing(SESSION, () -> CommitWitness.CURRENT.get().sending(base, row(base)));
+        assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.UNKNOWN);
+
+        new SettleWrites(catalog).settle(ANN);
+
+        assertThat(catalog.commit(sent).committed()).isFalse();
+    }
+
+    /** Starts a write, and returns when it has found more than once that it must wait. */
+    private CompletableFuture<Snapshot> writeThatWaits() {
+        looksAtClock.drainPermits();
+        CompletableFuture<Snapshot> write = CompletableFuture.supplyAsync(
+                () -> outcomes.witnessing(SESSION, () -> catalog.update(WriteOutcomesTest::row)),
+                Thread::startVirtualThread);
+        write.whenComplete((_, _) -> looksAtClock.release(2));
+        looksAtClock.acquireUninterruptibly(2);
+        assertThat(catalog.snapshot().get("row")).isEmpty();
+        return write;
+    }
+
+    private static Transaction row(Snapshot snapshot) {
+        return Transaction.on(snapshot).put("row", 1).build();
+    }
+}
