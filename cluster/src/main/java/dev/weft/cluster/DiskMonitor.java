@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.DiskReserve;
 import dev.weft.cluster.membership.NodeTrouble;
 import io.airlift.log.Logger;
 import java.io.IOException;
@@ -17,9 +18,6 @@ import java.util.Optional;
 
 /** Finds out whether the node's disk can be written, by writing to it, so that work can go elsewhere before it fails. */
 public final class DiskMonitor implements AutoCloseable {
-    /** The store leaves this much free for the catalog's log, so that a table can be dropped when the disk is full. */
-    public static final long RESERVE_BYTES = 256 << 20;
-
     /** A full disk needs this much more to count as well again, so that one at the limit does not change at every look. */
     private static final long MARGIN_BYTES = 32 << 20;
 
@@ -57,7 +55,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     private Optional<NodeTrouble> probe() {
         try {
-            long needed = RESERVE_BYTES + (found.equals(Optional.of(NodeTrouble.DISK_FULL)) ? MARGIN_BYTES : 0);
+            long needed = DiskReserve.BYTES + (found.equals(Optional.of(NodeTrouble.DISK_FULL)) ? MARGIN_BYTES : 0);
             if (Files.getFileStore(directory).getUsableSpace() < needed) {
                 return Optional.of(NodeTrouble.DISK_FULL);
             }

@@ -1,6 +1,6 @@
 package dev.weft.store.disk;
 
-import dev.weft.cluster.DiskMonitor;
+import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -19,8 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The copies on this node's disk. A copy is listed only once it is synced, and only until a read finds it bad. */
 public final class LocalCopies {
-    public static final long RESERVE_BYTES = DiskMonitor.RESERVE_BYTES;
-
     private static final Logger log = Logger.get(LocalCopies.class);
     private static final String DRAFT_PREFIX = "draft-";
 
@@ -158,7 +156,7 @@ public final class LocalCopies {
     }
 
     void requireSpace() throws IOException {
-        if (disk.freeBytes() < RESERVE_BYTES) {
+        if (disk.freeBytes() < DiskReserve.BYTES) {
             throw new IOException("No space left on device");
         }
     }

@@ -1,5 +1,6 @@
 package dev.weft.store.disk;
 
+import dev.weft.cluster.base.DiskReserve;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,7 +60,7 @@ public final class MemoryDrafts implements Disk {
 
     @Override
     public synchronized long freeBytes() {
-        return LocalCopies.RESERVE_BYTES + freeBytes;
+        return DiskReserve.BYTES + freeBytes;
     }
 
     private static IOException full() {

@@ -12,6 +12,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
+import dev.weft.store.LostFileException;
 import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.disk.DraftCopy;
@@ -197,15 +198,15 @@ public final class FileReader {
                 .map(miss -> "machine " + miss.getKey().machine() + " " + miss.getValue().words)
                 .sorted()
                 .collect(joining("; "));
-        return new UnreadableFileException(
-                file,
-                misses.keySet().stream()
-                        .map(Holder::machine)
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                certain && !misses.containsValue(Miss.SILENT),
-                misses.isEmpty() ? "no machine is known to hold it" : details);
+        List<String> machines = misses.keySet().stream()
+                .map(Holder::machine)
+                .distinct()
+                .sorted()
+                .toList();
+        String why = misses.isEmpty() ? "no machine is known to hold it" : details;
+        return certain && !misses.containsValue(Miss.SILENT)
+                ? new LostFileException(file, machines, why)
+                : UnreadableFileException.unreachable(file, machines, why);
     }
 
     private RpcMessage<Bytes> serve(Range range) {

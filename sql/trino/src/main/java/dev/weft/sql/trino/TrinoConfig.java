@@ -84,7 +84,8 @@ final class TrinoConfig {
         // Under a million rows, however wide, a join would have one partition, and so could not spill.
         set("optimizer.join-partitioned-build-min-row-count", 0);
         set("spiller-spill-path", scratch.resolve("spill"));
-        set("spiller-max-used-space-threshold", 0.98);
+        // BoundedSpills decides how much of the disk may be used.
+        set("spiller-max-used-space-threshold", 1.0);
         set("task.info.max-age", "1m");
     }
 

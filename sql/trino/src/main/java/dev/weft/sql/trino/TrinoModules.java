@@ -101,6 +101,8 @@ import io.trino.server.SessionSupplier;
 import io.trino.server.protocol.PreparedStatementEncoder;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.spi.NodeVersion;
+import io.trino.spiller.FileSingleStreamSpillerFactory;
+import io.trino.spiller.SingleStreamSpillerFactory;
 import io.trino.sql.analyzer.AnalyzerFactory;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
@@ -144,6 +146,10 @@ final class TrinoModules {
             binder.bind(TokenBucketQuota.class).toInstance(cpuQuota);
             binder.bind(AbandonedQueryReaper.OfTasks.class).in(Singleton.class);
             binder.bind(StuckThreads.class).in(Singleton.class);
+            binder.bind(FileSingleStreamSpillerFactory.class).in(Singleton.class);
+            binder.bind(SingleStreamSpillerFactory.class)
+                    .to(BoundedSpills.class)
+                    .in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(QueryInspector.class).in(Singleton.class);
             binder.bind(TpchTextRelease.class).in(Singleton.class);

@@ -20,6 +20,7 @@ import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -76,6 +77,16 @@ final class ArchitectureTest {
     }
 
     /** Within each folder, every subfolder counts as a whole, and so do the folder's own files. */
+    @Test
+    void everyScratchFileKeepsToTheDisksReserve() {
+        noClasses()
+                .that()
+                .doNotHaveFullyQualifiedName("dev.weft.cluster.base.TemporaryFile")
+                .should()
+                .accessField(StandardOpenOption.class, "DELETE_ON_CLOSE")
+                .check(WEFT);
+    }
+
     @Test
     void noTwoFoldersDependOnEachOther() {
         Set<String> folders = new TreeSet<>();

@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import com.google.common.primitives.Longs;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileRef;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
@@ -10,9 +11,7 @@ import dev.weft.training.encoding.StoredRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -39,22 +38,13 @@ final class HoldoutCollector implements ScanCollector {
 
     private final SourceScan.Hold hold;
     private final NavigableMap<Long, Kept> kept = new TreeMap<>();
-    private final FileChannel values;
+    private final TemporaryFile values;
     private volatile long rankMax;
 
     HoldoutCollector(SourceScan.Hold hold, Path temporary) {
         this.hold = hold;
         this.rankMax = hold.rankMax();
-        try {
-            values = FileChannel.open(
-                    temporary,
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write held-out rows to disk: " + e.getMessage(), e);
-        }
+        values = new TemporaryFile(temporary);
     }
 
     @Override
@@ -83,10 +73,8 @@ final class HoldoutCollector implements ScanCollector {
     private Kept append(byte[] row) {
         try {
             Kept place = new Kept();
-            place.extent = ScratchExtent.of(values.position(), ByteBuffer.wrap(row));
-            for (ByteBuffer bytes = ByteBuffer.wrap(row); bytes.hasRemaining(); ) {
-                values.write(bytes);
-            }
+            place.extent = ScratchExtent.of(values.size(), ByteBuffer.wrap(row));
+            values.write(values.size(), ByteBuffer.wrap(row));
             return place;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write held-out rows to disk: " + e.getMessage(), e);
@@ -125,10 +113,6 @@ final class HoldoutCollector implements ScanCollector {
 
     @Override
     public void close() {
-        try {
-            values.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        values.close();
     }
 }

@@ -1,9 +1,9 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.executor.ScratchException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 
 /** Some bytes in a scan's temporary file. The file is never synced, so a checksum in memory catches a write that the disk has lost. */
@@ -14,13 +14,9 @@ record ScratchExtent(long position, int length, int checksum) {
     }
 
     /** @throws ScratchException if the file does not hold what was written */
-    ByteBuffer readFrom(FileChannel file) throws IOException {
+    ByteBuffer readFrom(TemporaryFile file) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);
-        while (bytes.hasRemaining()) {
-            if (file.read(bytes, position + bytes.position()) < 0) {
-                throw new ScratchException("a temporary file was cut short", null);
-            }
-        }
+        file.read(position, bytes);
         if (checksumOf(bytes.flip()) != checksum) {
             throw new ScratchException("rows of the source came back damaged", null);
         }

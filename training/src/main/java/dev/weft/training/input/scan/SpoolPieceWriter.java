@@ -1,15 +1,10 @@
 package dev.weft.training.input.scan;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,16 +22,15 @@ final class SpoolPieceWriter implements AutoCloseable {
         final ByteSink buffer = new ByteSink();
     }
 
-    private final Path spillPath;
+    private final TemporaryFile spill;
     private final Slot[] slots;
     private final int bufferBytes;
-    private FileChannel spill;
-    private long spilledBytes;
+
     private boolean empty = true;
     private boolean closed;
 
     SpoolPieceWriter(Path spillPath, int segments) {
-        this.spillPath = spillPath;
+        spill = new TemporaryFile(spillPath);
         slots = new Slot[segments];
         for (int slot = 0; slot < segments; slot++) {
             slots[slot] = new Slot();
@@ -92,13 +86,8 @@ final class SpoolPieceWriter implements AutoCloseable {
             return;
         }
         try {
-            if (spill == null) {
-                spill = FileChannel.open(spillPath, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-            }
-            slot.spilled.add(ScratchExtent.of(spilledBytes, bytes));
-            while (bytes.hasRemaining()) {
-                spilledBytes += spill.write(bytes, spilledBytes);
-            }
+            slot.spilled.add(ScratchExtent.of(spill.size(), bytes));
+            spill.write(spill.size(), bytes);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write sampled rows to disk: " + e.getMessage(), e);
         }
@@ -107,12 +96,6 @@ final class SpoolPieceWriter implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        try {
-            if (spill != null) {
-                spill.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        spill.close();
     }
 }
