@@ -5,48 +5,62 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 
 /**
- * Records which node a directory belongs to, and in which cluster. While it is open, it locks the directory against a
+ * Records which node a directory belongs to, in which cluster, and the {@link DataFormat} of all that it holds. The
+ * record is kept twice, so that one damaged file costs nothing. While it is open, it locks the directory against a
  * second process.
  */
 final class Identity implements AutoCloseable {
-    /**
-     * The format of the whole directory. It is read before anything else, and must rise whenever any stored format
-     * changes.
-     */
-    private static final int FORMAT = 1;
-
+    private static final Logger log = Logger.get(Identity.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final Path file;
+    private final Path directory;
+
+    /** These are written in this order, so the first that is sound is the newest. */
+    private final List<Path> copies;
+
     private final FileChannel lock;
     private volatile Stored stored;
+
+    private record Header(int format) {}
 
     private record Stored(int format, String nodeId, String clusterId, int checksum) {
         static Stored of(String nodeId, String clusterId) {
             return new Stored(
-                    FORMAT,
+                    DataFormat.CURRENT,
                     nodeId,
                     clusterId,
                     Hashing.crc32c()
                             .hashString(nodeId + " " + clusterId, StandardCharsets.UTF_8)
                             .asInt());
         }
+
+        boolean isSound() {
+            return DataFormat.isReadable(format) && checksum == of(nodeId, clusterId).checksum;
+        }
     }
 
-    private Identity(Path file, FileChannel lock) {
-        this.file = file;
+    private Identity(Path directory, FileChannel lock) {
+        this.directory = directory;
+        this.copies = List.of(directory.resolve("identity.json"), directory.resolve("identity-spare.json"));
         this.lock = lock;
     }
 
@@ -54,7 +68,7 @@ final class Identity implements AutoCloseable {
         try {
             DurableFiles.createDirectories(directory);
             Identity identity = new Identity(
-                    directory.resolve("identity.json"), FileChannel.open(directory.resolve("lock"), CREATE, WRITE));
+                    directory, FileChannel.open(directory.resolve("lock"), CREATE, WRITE));
             try {
                 identity.lockAndLoad();
                 return identity;
@@ -79,23 +93,54 @@ final class Identity implements AutoCloseable {
         } catch (OverlappingFileLockException _) {
             throw new IOException("another node is running in it");
         }
-        if (!Files.exists(file)) {
+        if (copies.stream().allMatch(Files::notExists)) {
             save(Stored.of("n" + randomId(), ""));
             return;
         }
+        List<Stored> sound = new ArrayList<>();
+        IOException failure = new IOException(
+                "it has no sound copy of identity.json. Restore one; or delete identity*.json to join as a new node, which gives up this disk's copies of all files");
+        for (Path copy : copies) {
+            try {
+                parse(Files.readAllBytes(copy)).ifPresent(sound::add);
+            } catch (NoSuchFileException _) {
+                // The other copy may do.
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (sound.isEmpty()) {
+            throw failure;
+        }
+        stored = sound.getFirst();
+        if (stored.format() != DataFormat.CURRENT) {
+            // Older releases must be shut out before anything else is written.
+            save(Stored.of(nodeId(), clusterId()));
+        } else if (Collections.frequency(sound, stored) < copies.size()) {
+            mendCopies();
+        }
+    }
+
+    /** Returns nothing if the copy is damaged, and throws if a newer release has written it. */
+    private Optional<Stored> parse(byte[] json) {
         try {
-            stored = Json.read(Files.readAllBytes(file), Stored.class);
+            if (Json.read(json, Header.class) instanceof Header(int format) && format > DataFormat.CURRENT) {
+                throw new ClusterException("Cannot use the directory %s: it %s; nothing in it was changed"
+                        .formatted(directory, DataFormat.describeUnreadable(format)));
+            }
+            return Optional.ofNullable(Json.read(json, Stored.class)).filter(Stored::isSound);
         } catch (IllegalArgumentException _) {
-            stored = null;
+            return Optional.empty();
         }
-        if (stored != null && stored.format() > 0 && stored.format() != FORMAT) {
-            throw new IOException("it has format %d, and this release reads format %d; nothing in it was changed"
-                    .formatted(stored.format(), FORMAT));
-        }
-        if (stored == null || !stored.equals(Stored.of(stored.nodeId(), stored.clusterId()))) {
-            throw new IOException(
-                    file.getFileName()
-                            + " is damaged. Restore it; or delete it to join as a new node, which gives up this disk's copies of all files");
+    }
+
+    /** One sound copy is enough to start with, so a disk that takes no write does not stop the node. */
+    private void mendCopies() {
+        log.warn("A copy of the identity in %s is damaged or missing, and is written again", directory);
+        try {
+            save(stored);
+        } catch (IOException e) {
+            log.warn("Cannot write the identity in %s: %s", directory, e.getMessage());
         }
     }
 
@@ -114,16 +159,18 @@ final class Identity implements AutoCloseable {
             try {
                 save(Stored.of(nodeId(), clusterId));
             } catch (IOException e) {
-                throw new ClusterException("Cannot write %s: %s".formatted(file, e.getMessage()), e);
+                throw new ClusterException("Cannot write the identity in %s: %s".formatted(directory, e.getMessage()), e);
             }
         } else if (!clusterId().equals(clusterId)) {
             throw new ClusterException("The directory %s belongs to cluster %s, but the gateways to cluster %s"
-                    .formatted(file.getParent().getParent(), clusterId(), clusterId));
+                    .formatted(directory.getParent(), clusterId(), clusterId));
         }
     }
 
     private void save(Stored next) throws IOException {
-        DurableFiles.replace(file, Json.toBytes(next));
+        for (Path copy : copies) {
+            DurableFiles.replace(copy, Json.toBytes(next));
+        }
         stored = next;
     }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.ByteSize;
@@ -36,7 +37,6 @@ import java.util.zip.ZipException;
  * the folder always holds one whole backup, or none. A manifest is kept as JSON, and any other file as it is.
  */
 record BackupFolder(Path root) {
-    private static final int FORMAT = 1;
     private static final String INDEX = "backup.json.gz";
     private static final String LOCK = "backup.lock";
 
@@ -104,9 +104,8 @@ record BackupFolder(Path root) {
             throw new CommandException(root.resolve(INDEX) + " is damaged", e);
         }
         int format = Json.read(json, Header.class).format();
-        if (format != FORMAT) {
-            throw new CommandException(
-                    "the backup in %s has format %d, and this release reads format %d".formatted(root, format, FORMAT));
+        if (!DataFormat.isReadable(format)) {
+            throw new CommandException("the backup in %s %s".formatted(root, DataFormat.describeUnreadable(format)));
         }
         return Optional.of(Json.read(json, Index.class));
     }
@@ -127,7 +126,7 @@ record BackupFolder(Path root) {
 
     /** Makes these files, which are synced, the backup, and deletes all others. */
     Index commit(BackupListing listing, Map<String, Integer> checksums) throws IOException {
-        var index = new Index(FORMAT, listing, checksums);
+        var index = new Index(DataFormat.CURRENT, listing, checksums);
         var bytes = new ByteArrayOutputStream();
         try (OutputStream out = new GZIPOutputStream(bytes)) {
             Json.MAPPER.writeValue(out, index);

@@ -3,6 +3,7 @@ package dev.weft.sql.io.backup;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
@@ -17,14 +18,16 @@ import java.util.UUID;
  * silent. Answers are JSON, unless they are a file's bytes.
  *
  * <pre>
- * POST   /weft/NAME/v1          begins one, and returns its id
- * GET    /weft/NAME/v1/ID       keeps it from expiring
- * DELETE /weft/NAME/v1/ID       ends it
- * ...    /weft/NAME/v1/ID/STEP  see the subclasses
+ * POST   /weft/NAME/v2          begins one, and returns its id
+ * GET    /weft/NAME/v2/ID       keeps it from expiring
+ * DELETE /weft/NAME/v2/ID       ends it
+ * ...    /weft/NAME/v2/ID/STEP  see the subclasses
  * </pre>
  */
 public abstract sealed class OpenTransfers<H extends AutoCloseable> implements WebService permits Backups, Restores {
-    public static final String VERSION = "v1";
+    /** The command gives a backup its own release's format, so it must have the gateway's. */
+    public static final String VERSION = "v" + DataFormat.CURRENT;
+
     public static final Duration IDLE_MAX = Duration.ofMinutes(2);
 
     private static final Logger LOG = Logger.get(OpenTransfers.class);
