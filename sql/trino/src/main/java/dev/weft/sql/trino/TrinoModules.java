@@ -50,6 +50,7 @@ import dev.weft.sql.trino.nodes.NodeWarmup;
 import dev.weft.sql.trino.nodes.SmallStatements;
 import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.nodes.WarmNodeSelector;
+import dev.weft.sql.trino.nodes.WorkerWait;
 import dev.weft.sql.trino.plan.BarrierStatistics;
 import dev.weft.sql.trino.plan.Optimizers;
 import dev.weft.sql.trino.plan.RepeatableProperty;
@@ -81,6 +82,7 @@ import io.trino.dispatcher.DispatchManager;
 import io.trino.event.QueryMonitor;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
+import io.trino.execution.ClusterSizeMonitor;
 import io.trino.execution.ForQueryExecution;
 import io.trino.execution.QueryPreparer;
 import io.trino.execution.TableExecuteContextManager;
@@ -238,6 +240,8 @@ final class TrinoModules {
         binder.bind(TableExecuteContextManager.class)
                 .to(RestartableProcedures.class)
                 .in(Singleton.class);
+        binder.bind(WorkerWait.class).in(Singleton.class);
+        binder.bind(ClusterSizeMonitor.class).to(WorkerWait.class);
         binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
         binder.bind(OpenTransactions.class).in(Singleton.class);

@@ -81,7 +81,7 @@ final class StartingTest {
             index.write("{\"format\": 9, \"listing\": 42}".getBytes(UTF_8));
         }
         assertThat(Distribution.weft("restore", dir.toString()).err())
-                .isEqualTo("weft: the backup in " + dir + " has format 9, and this release reads format 1\n");
+                .isEqualTo("weft: the backup in " + dir + " has format 9, and this release reads formats 1 to 2\n");
     }
 
     @Test

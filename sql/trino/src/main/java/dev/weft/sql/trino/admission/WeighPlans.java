@@ -3,6 +3,7 @@ package dev.weft.sql.trino.admission;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.trino.nodes.SmallStatements;
+import dev.weft.sql.trino.nodes.WorkerWait;
 import io.trino.Session;
 import io.trino.cost.CachingCostProvider;
 import io.trino.cost.CachingStatsProvider;
@@ -24,6 +25,7 @@ public final class WeighPlans implements PlanOptimizer {
     private final CostCalculator costs;
     private final TaskCountEstimator nodes;
     private final SmallStatements small;
+    private final WorkerWait workers;
 
     @Inject
     WeighPlans(
@@ -32,13 +34,15 @@ public final class WeighPlans implements PlanOptimizer {
             StatsCalculator statistics,
             CostCalculator costs,
             TaskCountEstimator nodes,
-            SmallStatements small) {
+            SmallStatements small,
+            WorkerWait workers) {
         this.admission = admission;
         this.dispatcher = dispatcher;
         this.statistics = statistics;
         this.costs = costs;
         this.nodes = nodes;
         this.small = small;
+        this.workers = workers;
     }
 
     @Override
@@ -54,6 +58,9 @@ public final class WeighPlans implements PlanOptimizer {
             UnusedPinRelease.narrow(plan);
             var estimates = new CachingStatsProvider(statistics, session, context.tableStatsProvider());
             boolean isSmall = small.consider(query.get(), session, plan);
+            if (!isSmall) {
+                workers.await(session);
+            }
             Lane lane = QueryCost.of(
                     plan,
                     isSmall,

@@ -4,6 +4,7 @@ import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
+import dev.weft.sql.trino.nodes.WorkerWait;
 import io.trino.cost.CostCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.metadata.Metadata;
@@ -37,6 +38,7 @@ public final class Optimizers implements PlanOptimizersFactory {
     Optimizers(
             PlanOptimizers trinos,
             Metadata metadata,
+            WorkerWait workerWait,
             WeighPlans weighPlans,
             ViewBarriers barriers,
             PlannerContext planner,
@@ -51,6 +53,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
+                workerWait,
                 new CheckAssignments(planner),
                 new WhenRepeatable(new RefuseNondeterminism()),
                 new WhenRepeatable(new MakeAggregatesExact(metadata)),

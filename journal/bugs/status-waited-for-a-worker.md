@@ -1,0 +1,16 @@
+# `weft status` printed nothing while dedicated gateways had no worker
+
+- **Area:** catalog
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** B25, which holds now
+- **Test:** `NoWorkersTest.theSystemTablesAnswerWhileOtherQueriesWait`
+
+**How it showed.** With every worker down, `weft status` hung for five minutes and then failed, where it should have named the nodes that were down.
+
+**Cause.** Trino holds every statement until it has one worker, and a dedicated gateway is none.
+
+**Fix.** `WorkerWait` makes that wait a step of planning, and leaves it out for a query that reads only `weft.system` and that the gateway runs by itself.
+That covers `weft drain`, the console and a user's own query of `system.nodes` or `system.jobs`. Other queries wait as before.
+
+**Cost.** A query that waits for a worker is shown as `PLANNING`. A statement that has no plan, such as `CREATE SCHEMA`, no longer waits.
