@@ -67,8 +67,7 @@ final class Identity implements AutoCloseable {
     static Identity open(Path directory) {
         try {
             DurableFiles.createDirectories(directory);
-            Identity identity = new Identity(
-                    directory, FileChannel.open(directory.resolve("lock"), CREATE, WRITE));
+            Identity identity = new Identity(directory, FileChannel.open(directory.resolve("lock"), CREATE, WRITE));
             try {
                 identity.lockAndLoad();
                 return identity;
@@ -159,7 +158,8 @@ final class Identity implements AutoCloseable {
             try {
                 save(Stored.of(nodeId(), clusterId));
             } catch (IOException e) {
-                throw new ClusterException("Cannot write the identity in %s: %s".formatted(directory, e.getMessage()), e);
+                throw new ClusterException(
+                        "Cannot write the identity in %s: %s".formatted(directory, e.getMessage()), e);
             }
         } else if (!clusterId().equals(clusterId)) {
             throw new ClusterException("The directory %s belongs to cluster %s, but the gateways to cluster %s"

@@ -13,7 +13,11 @@ import org.junit.jupiter.api.Test;
 final class NoWorkersTest {
     @Test
     void theSystemTablesAnswerWhileOtherQueriesWait() {
-        try (var cluster = LocalCluster.of(2).gateways(1).dedicatedGateways().memory("1G").start();
+        try (var cluster = LocalCluster.of(2)
+                        .gateways(1)
+                        .dedicatedGateways()
+                        .memory("1G")
+                        .start();
                 Sql operator = cluster.connect();
                 Sql analyst = cluster.connect()) {
             analyst.execute("CREATE TABLE kept AS SELECT 7 AS n");

@@ -1,6 +1,6 @@
 package dev.weft.acceptance.upgrade;
 
-import static dev.weft.acceptance.upgrade.StoredCluster.FIXTURE;
+import static dev.weft.acceptance.upgrade.StoredCluster.FIXTURES;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +11,16 @@ import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Has an old build write what {@link UpgradeTest} opens. It runs only when named: see the fixture's README. */
 final class MakeUpgradeFixture {
     private static final String COMMITTED = "SELECT max(version) FROM interrupted.versions";
+
+    private final Path fixture =
+            FIXTURES.resolve(requireNonNull(System.getProperty("old.release"), "Give -Dold.release=COMMIT"));
 
     @Test
     void make(@TempDir Path folders, @TempDir Path backup) throws IOException {
@@ -25,8 +29,11 @@ final class MakeUpgradeFixture {
                 .orThrow();
         try (var cluster = new StoredCluster(old, folders);
                 Sql sql = cluster.admin()) {
-            assertThat(Script.replay(Files.readString(FIXTURE.resolve("fill.sql")), sql))
-                    .doesNotContain("> ERROR");
+            for (Path fill : List.of(FIXTURES.resolve("fill.sql"), fixture.resolve("fill.sql"))) {
+                if (Files.exists(fill)) {
+                    assertThat(Script.replay(Files.readString(fill), sql)).doesNotContain("> ERROR");
+                }
+            }
             cluster.backUpTo(backup);
 
             sql.execute("TRAIN MODEL interrupted TO VERSION 1000 WITH (commit_every = 20, wait = false)");
@@ -39,14 +46,14 @@ final class MakeUpgradeFixture {
 
         try (var cluster = new StoredCluster(old, folders);
                 Sql sql = cluster.admin()) {
-            Path check = FIXTURE.resolve("check.sql");
+            Path check = fixture.resolve("check.sql");
             Files.writeString(check, Script.replay(Files.readString(check), sql));
             assertThat(check).content().doesNotContain("> ERROR");
         }
     }
 
-    private static void pack(String archive, Path folder, String what) {
-        Path target = FIXTURE.resolve(archive).toAbsolutePath();
+    private void pack(String archive, Path folder, String what) {
+        Path target = fixture.resolve(archive).toAbsolutePath();
         Command.run("bash", "-c", "cd '%s' && tar -czf '%s' --owner=0 --group=0 %s".formatted(folder, target, what))
                 .orThrow();
     }

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * gateways' addresses, so the ports are fixed, and the host is a made-up name that a hosts file gives to this machine.
  */
 final class StoredCluster implements AutoCloseable {
-    static final Path FIXTURE = Path.of("src/test/upgrade");
+    static final Path FIXTURES = Path.of("src/test/upgrade");
 
     private static final int NODES = 3;
     private static final String HOST = "stored.weft.test";
@@ -128,9 +128,10 @@ final class StoredCluster implements AutoCloseable {
                 .orThrow();
     }
 
-    /** Unpacks one of the fixture's archives into the folder. */
-    static void unpack(String archive, Path folder) {
-        Command.run("tar", "-xpzf", FIXTURE.resolve(archive).toString(), "--no-same-owner", "-C", folder.toString())
+    /** Unpacks one of a release's archives into the folder. */
+    static void unpack(String release, String archive, Path folder) {
+        Path file = FIXTURES.resolve(release).resolve(archive);
+        Command.run("tar", "-xpzf", file.toString(), "--no-same-owner", "-C", folder.toString())
                 .orThrow();
     }
 

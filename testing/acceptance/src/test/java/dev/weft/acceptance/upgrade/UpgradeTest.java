@@ -1,10 +1,11 @@
 package dev.weft.acceptance.upgrade;
 
-import static dev.weft.acceptance.upgrade.StoredCluster.FIXTURE;
+import static dev.weft.acceptance.upgrade.StoredCluster.FIXTURES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.acceptance.Script;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.harness.Await;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
@@ -13,21 +14,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /**
  * Folders and a backup that an older build wrote must open, read the same, and train on to the bits which that build
  * reached. {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
+    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c");
+
     @TempDir
     private Path folder;
 
-    @Test
-    void oldFoldersOpenAndTheirJobGoesOn() throws IOException {
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void oldFoldersOpenAndTheirJobGoesOn(String release) throws IOException {
         long started = Instant.now().getEpochSecond();
-        StoredCluster.unpack("folders.tar.gz", folder);
+        StoredCluster.unpack(release, "folders.tar.gz", folder);
         try (var cluster = new StoredCluster(Distribution.launcher(), folder);
                 Sql admin = cluster.admin();
                 Sql ann = cluster.connect("ann", "her first password")) {
@@ -45,16 +51,22 @@ final class UpgradeTest {
             assertThatThrownBy(() -> cluster.connect("ann", "a wrong password").run("SELECT 1"))
                     .hasMessageContaining("Authentication failed");
 
-            printsWhatTheOldBuildPrinted(admin);
+            assertThat(folder.resolve("node-0/cluster/identity.json"))
+                    .as("the old release would refuse the folder now")
+                    .content()
+                    .contains("\"format\":" + DataFormat.CURRENT);
+
+            printsWhatTheOldBuildPrinted(release, admin);
             showCreateReproduces(admin, "regression", 20);
             showCreateReproduces(admin, "program", 20);
             showCreateReproduces(admin, "untrained", 10);
         }
     }
 
-    @Test
-    void anOldBackupRestores() throws IOException {
-        StoredCluster.unpack("backup.tar.gz", folder);
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void anOldBackupRestores(String release) throws IOException {
+        StoredCluster.unpack(release, "backup.tar.gz", folder);
         try (var cluster = LocalCluster.of(2).memory("2G").start()) {
             cluster.weft("restore", folder.toString()).orThrow();
             try (Sql admin = Sql.connect(cluster.jdbcUrl(0), "admin")) {
@@ -65,13 +77,13 @@ final class UpgradeTest {
                         .as("the latest version of an old model is its first published one")
                         .containsExactly(true);
                 showCreateReproduces(admin, "classifier", 30);
-                printsWhatTheOldBuildPrinted(admin);
+                printsWhatTheOldBuildPrinted(release, admin);
             }
         }
     }
 
-    private static void printsWhatTheOldBuildPrinted(Sql sql) throws IOException {
-        Path check = FIXTURE.resolve("check.sql");
+    private static void printsWhatTheOldBuildPrinted(String release, Sql sql) throws IOException {
+        Path check = FIXTURES.resolve(release).resolve("check.sql");
         assertThat(check).hasContent(Script.replay(Files.readString(check), sql));
         assertThat(sql.column("SHOW SCHEDULES")).containsExactly("classifier");
     }

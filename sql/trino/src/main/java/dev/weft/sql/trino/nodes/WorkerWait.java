@@ -40,7 +40,10 @@ public final class WorkerWait extends ClusterSizeMonitor implements PlanOptimize
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         Session session = context.session();
-        boolean readsOnlySystemTables = searchFrom(plan).where(node -> node.getSources().isEmpty()).findAll().stream()
+        boolean readsOnlySystemTables = searchFrom(plan)
+                .where(node -> node.getSources().isEmpty())
+                .findAll()
+                .stream()
                 .allMatch(leaf -> leaf instanceof TableScanNode scan && isOfTheSystem(scan, session));
         if (!readsOnlySystemTables) {
             await(session);
