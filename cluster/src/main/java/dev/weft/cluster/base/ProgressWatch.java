@@ -16,10 +16,15 @@ public final class ProgressWatch {
     /**
      * @param work any count that changes while the work gets on
      * @param waitingFor completes the phrase "waiting for"
+     * @param isQuery whether the work is a query, which may read tables of any size
      */
-    public record Reading(long work, String waitingFor) {}
+    public record Reading(long work, String waitingFor, boolean isQuery) {
+        public static Reading ofQuery(long work, String waitingFor) {
+            return new Reading(work, waitingFor, true);
+        }
+    }
 
-    public record Standstill(Duration duration, Optional<String> waitingFor) {}
+    public record Standstill(Duration duration, Optional<String> waitingFor, boolean inQuery) {}
 
     private final Clock clock;
     private final List<Supplier<Reading>> followed = new CopyOnWriteArrayList<>();
@@ -64,6 +69,7 @@ public final class ProgressWatch {
         }
         return new Standstill(
                 Duration.ofNanos(clock.nanos() - movedAtNanos),
-                readings.stream().findFirst().map(Reading::waitingFor));
+                readings.stream().findFirst().map(Reading::waitingFor),
+                readings.stream().anyMatch(Reading::isQuery));
     }
 }

@@ -73,4 +73,9 @@ public interface Membership {
      * at the commit.
      */
     void removeIf(String id, Predicate<Snapshot> condition);
+
+    /** Whether no member is down, so that a failure is hardly for lack of one. */
+    default boolean areAllAlive() {
+        return alive().size() == members().size();
+    }
 }

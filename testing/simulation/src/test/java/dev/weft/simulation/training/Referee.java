@@ -184,7 +184,7 @@ final class Referee implements World.Witness {
         }
         for (Job job : Jobs.all(after)) {
             if (!job.isActive() && Jobs.find(before, job.id()).orElseThrow().isActive()) {
-                checkEnd(job, after, model.orElseThrow());
+                checkEnd(job, before, after, model.orElseThrow());
                 checkPublication(job, before, after, model.orElseThrow());
             }
         }
@@ -322,19 +322,23 @@ final class Referee implements World.Witness {
                 version.number());
     }
 
-    private void checkEnd(Job job, Snapshot snapshot, Model model) {
+    private void checkEnd(Job job, Snapshot before, Snapshot snapshot, Model model) {
         long latest = Versions.latestNumber(snapshot, model);
         Optional<String> error = job.ending().orElseThrow().error();
         world.count(error.isPresent() ? "failed job" : job.stopping() ? "stopped job" : "finished job");
         world.log("job %d ends at version %d", job.id(), latest);
         if (error.isPresent()) {
             world.check(destroyed.stream().anyMatch(error.get()::contains), "Job %d failed: %s", job.id(), error.get());
+            // No version can stand in for a source or an encoding.
+            boolean lostInput = filesOf(before, "job/", "recipe/", "model/").stream()
+                    .anyMatch(file -> destroyed.contains(file) && error.get().contains(file));
             world.check(
-                    !canBeComputedAgain(snapshot, model),
+                    lostInput || !canBeComputedAgain(snapshot, model),
                     "Job %d gave up, though an earlier version is whole",
                     job.id());
-            if (Versions.all(snapshot, model).stream()
-                    .anyMatch(version -> !isAnyDestroyed(filesOf(version.manifest())))) {
+            if (!lostInput
+                    && Versions.all(snapshot, model).stream()
+                            .anyMatch(version -> !isAnyDestroyed(filesOf(version.manifest())))) {
                 world.count("job lost behind a restore or a gap");
             }
         } else if (job.terms().target().isPresent()) {

@@ -72,9 +72,9 @@ final class Simulation {
 
     private void recover() {
         if (referee.isAnyDestroyed(referee.filesOf(world.consensus.truth(), "job/", "recipe/", "model/", "table/"))) {
-            // More disks were lost than a table has copies. Only the user can go on from there.
+            // More disks were lost than a table has copies. A job must end by itself, and only the user can go on from
+            // there.
             world.count("lost source");
-            insist("stop", Statements::stop);
             awaitIdle();
             insist("insert", Statements::rewriteSource);
             insist("replace", clients::create);

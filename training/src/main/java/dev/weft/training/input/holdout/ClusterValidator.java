@@ -176,7 +176,8 @@ public final class ClusterValidator implements Validator {
         AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
         try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
                 Math.min(node.clock().nanos(), lastAnswer.get() + USUAL_SILENCE_MAX.toNanos()),
-                "the nodes that score the held-out rows"))) {
+                "the nodes that score the held-out rows",
+                false))) {
             for (List<Scoring> some : Lists.partition(scorings, FILES_AT_ONCE)) {
                 List<Runnable> calls = new ArrayList<>();
                 for (Scoring scoring : some) {

@@ -345,15 +345,38 @@ final class Attempt {
     }
 
     private boolean isWaitingForSpool() {
-        return grantPolicy.finished() >= spoolPrefetch.fed() && grantPolicy.finished() < grantPolicy.end();
+        // The spool's last iteration may be held back.
+        return grantPolicy.finished() == grantPolicy.granted()
+                && grantPolicy.finished() >= spoolPrefetch.fed() - (grantPolicy.isHoldingBack() ? 1 : 0)
+                && grantPolicy.finished() < grantPolicy.end();
     }
 
     /**
      * Whether the held-out rows are being scored. That takes a scan of the source, which may be long, and which fails
      * by itself if a node does.
      */
-    private boolean isValidating() {
+    boolean isValidating() {
         return committingSince.isPresent() && goal.validates(nextToCommit().orElse(0));
+    }
+
+    /**
+     * Whether the nodes have made no progress for so long that a job which must end should not wait for them. The longer
+     * their work takes, and the more of it is unsaved, the longer they get.
+     */
+    boolean isStuck(long patienceMillis, long now) {
+        long usual = 3 * Math.max(iterationMillis(), grantPolicy.commitCost());
+        long atStake = (progressAt - grantPolicy.committedAt()) / UNSAVED_PER_GRACE;
+        return !isWaitingForSpool()
+                && now - Math.max(progressAt, forgivenAt) > Math.max(patienceMillis, Math.max(usual, atStake));
+    }
+
+    /** Whether the nodes have been granted an iteration of the job's own that trains. */
+    boolean hasBegunToTrain() {
+        return !isRestoring() && grantPolicy.granted() > Math.max(0, openedAttempt.from());
+    }
+
+    boolean cannotSample() {
+        return spoolPrefetch.trouble().isPresent();
     }
 
     boolean isRestoring() {

@@ -41,6 +41,15 @@ public sealed interface DriverCommand {
     /** Stop the attempt's nodes, and give up what they wrote and nobody committed. */
     record Close(long attempt, String reason) implements DriverCommand {}
 
-    /** Record that the job is over. Nothing follows. */
+    /** Cancel the scans for spools, since the job will need no more. They are not answered. */
+    record CancelSampling() implements DriverCommand {}
+
+    /**
+     * Cancel all that is under way, judge the job's result, and record that the job is over. The answer, if there is one,
+     * is {@code NotEnded} or {@code FailedForGood}.
+     */
     record End(Optional<String> error) implements DriverCommand {}
+
+    /** Works like {@link End}, but does not judge, and so publishes no result that needs that. */
+    record EndUnjudged(Optional<String> error) implements DriverCommand {}
 }

@@ -3,6 +3,7 @@ package dev.weft.training.job.control;
 import dev.weft.training.input.Spool;
 import dev.weft.training.job.protocol.ProgressReport;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What a driver tells the state machine. */
@@ -15,6 +16,13 @@ public sealed interface DriverEvent {
      */
     record Tick(List<NodeProcessId> alive, Set<NodeProcessId> cold, Set<NodeProcessId> troubled)
             implements DriverEvent {}
+
+    /**
+     * What the work that is not iterations, such as sampling or judging, was last seen to do.
+     *
+     * @param stalled whether it has made no progress for long
+     */
+    record Watched(boolean scanning, boolean stalled) implements DriverEvent {}
 
     record StopRequested() implements DriverEvent {}
 
@@ -32,6 +40,16 @@ public sealed interface DriverEvent {
     /** The job can never finish. */
     record FailedForGood(String reason) implements DriverEvent {}
 
+    /**
+     * A setback for which the cluster is not to blame, as far as anyone can tell. A few in a row end the job.
+     *
+     * @param setback {@code NotOpened}, {@code NotFed}, {@code NotCommitted} or {@code NotEnded}
+     */
+    record Suspect(DriverEvent setback, String reason) implements DriverEvent {}
+
+    /** @param reason empty if nothing went wrong, but the catalog changed meanwhile */
+    record NotEnded(Optional<String> reason, boolean catalogIsAway) implements DriverEvent {}
+
     /** Something that happened in one attempt, and means nothing in a later one. */
     sealed interface InAttempt extends DriverEvent {
         long attempt();
@@ -44,7 +62,7 @@ public sealed interface DriverEvent {
         }
     }
 
-    /** A node refused its work, or has forgotten it. */
+    /** A node refused its work, has forgotten it, or cannot be called. */
     record NodeDroppedOut(long attempt, String node, String reason) implements InAttempt {}
 
     record Fed(long attempt, Spool spool) implements InAttempt {}

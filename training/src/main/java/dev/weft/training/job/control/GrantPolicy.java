@@ -40,6 +40,9 @@ public final class GrantPolicy {
      */
     private static final int UNCOMMITTED_MIN = 2;
 
+    /** The driver holds the loss of every iteration until that is committed, so no {@code commit_every} puts it off for longer. */
+    private static final long UNSAVED_ITERATIONS_MAX = 100_000;
+
     private static final int UNCOMMITTED_MAX = 8;
     private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
 
@@ -65,6 +68,7 @@ public final class GrantPolicy {
     private double recentIterations;
     private double iterationMillis;
     private boolean commitAtOnce;
+    private boolean holdingBack;
 
     public GrantPolicy(
             long from,
@@ -96,6 +100,7 @@ public final class GrantPolicy {
      */
     public boolean advance(long fed, long now) {
         long before = granted;
+        holdingBack = false;
         while (granted < Math.min(end, Math.min(fed, finished + slack + iterationsAhead(now)))) {
             long next = granted + 1;
             begunAt = granted == finished ? now : begunAt;
@@ -107,6 +112,11 @@ public final class GrantPolicy {
                     break;
                 }
                 uncommitted.add(next);
+            } else if (next == fed) {
+                // A spool's last batch is held back until the next spool is there. Otherwise a stop would have no
+                // iteration left to save, and would have to wait for that scan.
+                holdingBack = true;
+                break;
             }
             granted = next;
         }
@@ -166,7 +176,10 @@ public final class GrantPolicy {
     /** Whether to commit this iteration. Version 0, the last iteration and those that are validated are committed regardless. */
     private boolean isCommitDue(long iteration, long fed, long now) {
         if (commitEvery > 0) {
-            return iteration % commitEvery == 0;
+            return iteration % commitEvery == 0
+                    || (commitEvery != JobGoal.NONE
+                            && commitEvery > UNSAVED_ITERATIONS_MAX
+                            && iteration % UNSAVED_ITERATIONS_MAX == 0);
         }
         // The next spool may take minutes, and work should not lie unsaved meanwhile.
         if (iteration == fed) {
@@ -237,6 +250,15 @@ public final class GrantPolicy {
 
     public long finished() {
         return finished;
+    }
+
+    /** Whether the last iteration that has a batch waits for the next spool. */
+    boolean isHoldingBack() {
+        return holdingBack;
+    }
+
+    long commitCost() {
+        return commitCost;
     }
 
     long committedAt() {

@@ -14,6 +14,9 @@ import java.util.Set;
  * <p>It knows one cure for every fault: close the attempt and open another from the last committed version. That is safe
  * whatever happened, even to a commit of unknown outcome, because the catalog fences the old attempt in the same
  * transaction that tells the new one where to start.
+ *
+ * <p>A stop and the end of the interval are looked at after every event, whatever the phase, in {@link #windDown}. No
+ * command has to know of them, since the end of the job cancels all that is under way.
  */
 public final class JobStateMachine {
     private static final long RETRY_MILLIS = 500;
@@ -39,9 +42,10 @@ public final class JobStateMachine {
 
     private record Running(Attempt attempt) implements Phase {}
 
-    private record Ended() implements Phase {}
+    private record Ending(Finish finish) implements Phase {}
 
     private final JobGoal goal;
+    private final Curfew curfew;
     private final BannedNodes bannedNodes = new BannedNodes();
 
     private final FailureHistory failures = new FailureHistory();
@@ -52,14 +56,17 @@ public final class JobStateMachine {
     private long openedAt;
     private long consideredAt;
     private long tickedAt;
-    private boolean stopping;
+    private boolean hasTrained;
+    private boolean samplingCancelled;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int unexpectedInARow;
+    private int suspectInARow;
 
     /** @param inherited whether another driver had the job before */
     public JobStateMachine(JobGoal goal, boolean inherited) {
         this.goal = goal;
+        this.curfew = new Curfew(goal.deadline());
         this.setback = Optional.of("Recovering: another gateway has taken the job over")
                 .filter(_ -> inherited);
     }
@@ -72,15 +79,18 @@ public final class JobStateMachine {
 
     public List<DriverCommand> handle(DriverEvent event, long now) {
         List<DriverCommand> commands = new ArrayList<>();
-        if (phase instanceof Ended) {
-            return commands;
-        }
         learn(event, now, commands);
+        if (curfew.hasBegun(now)) {
+            windDown(now, commands);
+        }
         if (phase instanceof Running(var attempt)) {
             run(attempt, now, commands);
         }
         if (phase instanceof BackingOff(long until)) {
             rest(until, now, commands);
+        }
+        if (phase instanceof Ending(var finish)) {
+            finish.act(now, commands);
         }
         return commands;
     }
@@ -99,56 +109,116 @@ public final class JobStateMachine {
                 alive = Optional.of(workers);
                 tickedAt = now;
             }
-            case DriverEvent.StopRequested _ -> stopping = true;
+            case DriverEvent.Watched work -> curfew.watch(work, now);
+            case DriverEvent.StopRequested _ -> curfew.stop();
             case DriverEvent.LayoutOutdated(long number, var reason) -> {
                 if (phase instanceof Running(var attempt) && attempt.number() == number) {
                     layoutOutdated = Optional.of(reason);
                 }
             }
             case DriverEvent.Opened(var opening) -> {
-                considered = Set.copyOf(((Awaiting) phase).offered());
-                openedAt = now;
-                consideredAt = now;
-                failures.begin(now);
-                Attempt attempt = new Attempt(opening, goal, failuresInARow, failures::meanMillisBetween, now);
-                phase = new Running(attempt);
-                setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
-                if (!attempt.isOver()) {
-                    commands.add(attempt.start());
+                if (phase instanceof Awaiting(var offered)) {
+                    begin(opening, offered, now, commands);
                 }
             }
             case DriverEvent.NotOpened(var reason) -> {
-                setback = Optional.of(reason);
-                phase = new BackingOff(now + RETRY_MILLIS);
+                if (phase instanceof Awaiting) {
+                    setback = Optional.of(reason);
+                    phase = new BackingOff(now + RETRY_MILLIS);
+                }
+            }
+            case DriverEvent.NotEnded failure -> {
+                if (phase instanceof Ending(var finish)) {
+                    finish.failed(failure, now);
+                }
             }
             case DriverEvent.Converged _ -> end(Optional.empty(), commands);
-            case DriverEvent.FailedForGood(var reason) -> end(Optional.of(reason), commands);
+            case DriverEvent.FailedForGood(var reason) -> fail(reason, commands);
+            case DriverEvent.Suspect(var cause, var reason) -> {
+                if (!(cause instanceof DriverEvent.InAttempt news) || isCurrent(news)) {
+                    learn(cause, now, commands);
+                    if (++suspectInARow >= Diagnosis.RECURRENCES_MAX) {
+                        fail(reason, commands);
+                    }
+                }
+            }
             case DriverEvent.InAttempt news -> {
-                if (phase instanceof Running(var attempt) && attempt.number() == news.attempt()) {
-                    attempt.learn(news, now, commands);
+                if (isCurrent(news)) {
+                    ((Running) phase).attempt().learn(news, now, commands);
+                    suspectInARow = news instanceof DriverEvent.Committed ? 0 : suspectInARow;
                 }
             }
         }
     }
 
-    private void run(Attempt attempt, long now, List<DriverCommand> commands) {
-        if (stopping && attempt.isRestoring()) {
-            end(Optional.empty(), commands);
-            return;
+    private boolean isCurrent(DriverEvent.InAttempt news) {
+        return phase instanceof Running(var attempt) && attempt.number() == news.attempt();
+    }
+
+    private void begin(OpenedAttempt opening, List<NodeProcessId> offered, long now, List<DriverCommand> commands) {
+        considered = Set.copyOf(offered);
+        openedAt = now;
+        consideredAt = now;
+        failures.begin(now);
+        Attempt attempt = new Attempt(opening, goal, failuresInARow, failures::meanMillisBetween, now);
+        phase = new Running(attempt);
+        setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
+        if (!attempt.isOver()) {
+            commands.add(attempt.start());
         }
-        if (stopping) {
-            attempt.endSoon();
-        } else if (layoutOutdated.isPresent() && !attempt.isRestoring()) {
+    }
+
+    /** Brings a job that was stopped, or whose time is up, to its end. It waits only for work that is getting on. */
+    private void windDown(long now, List<DriverCommand> commands) {
+        boolean mayStillStart = !hasTrained && setback.isEmpty() && curfew.allowsFirstIteration(now);
+        switch (phase) {
+            case BackingOff _, Awaiting _ -> {
+                if (!mayStillStart) {
+                    end(Optional.empty(), commands);
+                }
+            }
+            case Running(var attempt) -> {
+                if (!mayStillStart || attempt.cannotSample()) {
+                    windDown(attempt, now, commands);
+                }
+            }
+            case Ending(var finish) -> {
+                if (curfew.cutsJudgingShort() || finish.failingMillis() > curfew.patienceWithFailures()) {
+                    finish.giveUpJudging();
+                }
+            }
+        }
+    }
+
+    private void windDown(Attempt attempt, long now, List<DriverCommand> commands) {
+        attempt.endSoon();
+        if (!samplingCancelled) {
+            samplingCancelled = true;
+            commands.add(new DriverCommand.CancelSampling());
+            curfew.forgetWork();
+        }
+        if (attempt.isValidating()) {
+            if (curfew.cutsJudgingShort()) {
+                end(Optional.empty(), commands).giveUpJudging();
+            }
+        } else if (attempt.isRestoring() || attempt.isStuck(curfew.patienceWithNodes(), now)) {
+            end(Optional.empty(), commands);
+        }
+    }
+
+    private void run(Attempt attempt, long now, List<DriverCommand> commands) {
+        if (layoutOutdated.isPresent() && !attempt.isRestoring()) {
             attempt.endForNow();
         }
         attempt.act(now, commands);
+        hasTrained |= attempt.hasBegunToTrain();
         if (attempt.hasProgressed()) {
             setback = Optional.empty();
             failuresInARow = 0;
             unexpectedInARow = 0;
         }
         if (attempt.isOver()) {
-            boolean arrived = stopping || attempt.committed() >= goal.version() || now >= goal.deadline();
+            boolean arrived = curfew.hasBegun(now) || attempt.committed() >= goal.version();
             if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
                 end(Optional.empty(), commands);
             } else {
@@ -175,9 +245,10 @@ public final class JobStateMachine {
     }
 
     private void rest(long until, long now, List<DriverCommand> commands) {
-        if (stopping || (now >= goal.deadline() && setback.isPresent())) {
-            end(Optional.empty(), commands);
-        } else if (now >= until && alive.isPresent()) {
+        if (curfew.hasBegun(now)) {
+            windDown(now, commands);
+        }
+        if (phase instanceof BackingOff && now >= until && alive.isPresent()) {
             List<NodeProcessId> trusted = trusted(alive.get(), now);
             List<NodeProcessId> banned = alive.get().stream()
                     .filter(worker -> bannedNodes.isBanned(worker, now))
@@ -220,12 +291,27 @@ public final class JobStateMachine {
         phase = new BackingOff(restUntil);
     }
 
-    private void end(Optional<String> error, List<DriverCommand> commands) {
+    /** Fails the job. If it has ended well, and only its result cannot be judged, that is left unpublished instead. */
+    private void fail(String reason, List<DriverCommand> commands) {
+        if (phase instanceof Ending(var finish)) {
+            finish.giveUpJudging();
+        } else {
+            end(Optional.of(reason), commands);
+        }
+    }
+
+    private Finish end(Optional<String> error, List<DriverCommand> commands) {
+        if (phase instanceof Ending(var finish)) {
+            return finish;
+        }
         if (phase instanceof Running(var attempt)) {
             commands.add(new DriverCommand.Close(attempt.number(), "the job is over"));
         }
-        commands.add(new DriverCommand.End(error));
-        phase = new Ended();
+        Finish finish = new Finish(error);
+        phase = new Ending(finish);
+        suspectInARow = 0;
+        curfew.forgetWork();
+        return finish;
     }
 
     public JobStatus status(long now) {
@@ -233,7 +319,7 @@ public final class JobStateMachine {
             case Running(var attempt) -> attempt.status(now).orStalledBecause(setback);
             case BackingOff _, Awaiting _ ->
                 setback.map(JobStatus::stalled).orElseGet(() -> JobStatus.busy("starting"));
-            case Ended _ -> JobStatus.busy("ending");
+            case Ending(var finish) -> finish.status(now);
         };
     }
 }

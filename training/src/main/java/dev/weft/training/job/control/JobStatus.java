@@ -38,9 +38,11 @@ public record JobStatus(
         return stalledBecause.map(_ -> activity.orElse(nodes == 0 ? "opening an attempt" : "computing or saving"));
     }
 
-    /** This status, but stalled for the given reason in place of any other. */
+    /** This status, but stalled for the given reason too. One that was known before is kept. */
     public JobStatus withStall(String reason) {
-        return new JobStatus(iteration, loss, iterationMillis, millisLeft, nodes, activity, Optional.of(reason));
+        String reasons =
+                stalledBecause.map(known -> reason + ". Before that: " + known).orElse(reason);
+        return new JobStatus(iteration, loss, iterationMillis, millisLeft, nodes, activity, Optional.of(reasons));
     }
 
     JobStatus orStalledBecause(Optional<String> reason) {

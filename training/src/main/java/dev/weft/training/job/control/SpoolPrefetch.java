@@ -36,7 +36,9 @@ final class SpoolPrefetch {
         boolean urgent = spools.size() == 1
                 && iterationMillis > 0
                 && (fed - granted) * iterationMillis < SLOWDOWN_BESIDE_TRAINING * scanMillis;
-        boolean plenty = !spools.isEmpty() && granted < (spools.getLast().firstIteration() + fed) / 2 && !urgent;
+        boolean plenty = !spools.isEmpty()
+                && granted < Math.min(fed - 1, (spools.getLast().firstIteration() + fed) / 2)
+                && !urgent;
         if (sampling || plenty || fed >= end || now < retryAt) {
             return Optional.empty();
         }

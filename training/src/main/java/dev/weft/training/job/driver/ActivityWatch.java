@@ -3,6 +3,7 @@ package dev.weft.training.job.driver;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
 import java.time.Duration;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
  * standstill. Such work may rightly take an hour, so its duration says nothing; what counts is whether rows still move.
  */
 final class ActivityWatch {
-    static final Duration STANDSTILL_MAX = Duration.ofSeconds(20);
+    private static final Duration STANDSTILL_MAX = Duration.ofSeconds(20);
 
     /** The time between two looks at a query, since reading its statistics is not free. */
     static final Duration LOOK_GAP = Duration.ofSeconds(2);
@@ -21,6 +22,7 @@ final class ActivityWatch {
     private final Clock clock;
     private final ProgressWatch progress;
     private Deadline nextLook;
+    private boolean scanning;
     private volatile Optional<String> activity = Optional.empty();
     private volatile Optional<String> stall = Optional.empty();
 
@@ -35,14 +37,17 @@ final class ActivityWatch {
     }
 
     /** Looks at what the job is busy with. One thread calls this, several times a second. */
-    void observe(JobStatus status) {
+    DriverEvent.Watched observe(JobStatus status) {
         if (status.activity().isEmpty() || !status.activity().equals(activity)) {
             stall = Optional.empty();
+            scanning = false;
             activity = status.activity();
             progress.moved();
         } else if (nextLook.passed()) {
             nextLook = Deadline.after(LOOK_GAP, clock);
-            stall = Optional.of(progress.look())
+            ProgressWatch.Standstill seen = progress.look();
+            scanning = seen.inQuery();
+            stall = Optional.of(seen)
                     .filter(standstill -> standstill.duration().compareTo(STANDSTILL_MAX) >= 0)
                     .map(standstill -> "No progress for %d s in %s%s"
                             .formatted(
@@ -53,6 +58,7 @@ final class ActivityWatch {
                                             .map(what -> ": waiting for " + what)
                                             .orElse("")));
         }
+        return new DriverEvent.Watched(scanning, stall.isPresent());
     }
 
     JobStatus amend(JobStatus status) {

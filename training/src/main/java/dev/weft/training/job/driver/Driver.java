@@ -5,13 +5,11 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
-import dev.weft.language.ProgramException;
 import dev.weft.planner.Plan;
 import dev.weft.store.Store;
-import dev.weft.training.encoding.EncodingException;
-import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
+import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobGoal;
@@ -25,7 +23,6 @@ import dev.weft.training.job.layout.LayoutController;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.AttemptAssignment;
-import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
@@ -33,7 +30,6 @@ import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
@@ -45,8 +41,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CancellationException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -57,11 +53,6 @@ import java.util.function.Supplier;
 final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration COMMIT_OVERDUE = Duration.ofSeconds(90);
-
-    /** For how long a result that cannot be judged is tried again, before the job ends without publishing it. */
-    private static final Duration JUDGING_PATIENCE = Duration.ofMinutes(10);
-
-    private static final Duration JUDGING_PATIENCE_IF_STOPPED = Duration.ofSeconds(5);
 
     /** The parts with which the driver carries out one attempt. */
     private record RunningAttempt(
@@ -82,20 +73,17 @@ final class Driver implements AutoCloseable {
     private final JobGoal goal;
     private final JobStateMachine jobStateMachine;
     private final ActivityWatch activityWatch;
-    /**
-     * The threads that run commands. On a virtual one, planning would keep a small gateway's only carrier thread, and
-     * with it the heartbeats, for seconds.
-     */
-    private final ExecutorService background = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("job-driver").factory());
+    private final Errands sampling = new Errands();
+
+    /** All other commands that are under way. They are cancelled, and replaced, by each try to end the job. */
+    private Errands errands = new Errands();
 
     private volatile Optional<AttemptLayout> latest = Optional.empty();
     private RunningAttempt running;
     private volatile long attempt;
     private volatile boolean sampledEarly;
-    private volatile boolean stopRequested;
-    private volatile Optional<String> endingSetback = Optional.empty();
-    private volatile long endingSetbackAt;
+    private boolean ending;
+    private volatile String lastLogged = "";
     private volatile boolean closed;
 
     Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
@@ -106,7 +94,7 @@ final class Driver implements AutoCloseable {
         this.job = job;
         this.layoutController = new LayoutController(cluster, clusterPlanner, job);
         this.attempt = job.attempt();
-        this.jobFeeds = new JobFeeds(cluster.membership(), feeds, store);
+        this.jobFeeds = new JobFeeds(feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
         long deadline = job.terms()
                 .deadline()
@@ -143,7 +131,6 @@ final class Driver implements AutoCloseable {
     }
 
     synchronized void handle(DriverEvent event) {
-        stopRequested |= event instanceof DriverEvent.StopRequested;
         if (!closed) {
             jobStateMachine.handle(event, now()).forEach(this::carryOut);
         }
@@ -167,15 +154,17 @@ final class Driver implements AutoCloseable {
      * object's lock.
      */
     void watchActivity() {
-        activityWatch.observe(statusOfAttempts());
+        JobStatus before = statusOfAttempts();
+        DriverEvent watched = activityWatch.observe(before);
+        synchronized (this) {
+            if (statusOfAttempts().activity().equals(before.activity())) {
+                handle(watched);
+            }
+        }
     }
 
-    /** A large model is judged for minutes, so a setback is not shown once the next try has been going for a while. */
     private synchronized JobStatus statusOfAttempts() {
-        return endingSetback
-                .filter(_ -> now() - endingSetbackAt < ActivityWatch.STANDSTILL_MAX.toMillis())
-                .map(JobStatus::stalled)
-                .orElseGet(() -> jobStateMachine.status(now()));
+        return jobStateMachine.status(now());
     }
 
     List<NodeProfile> profiles() {
@@ -192,51 +181,104 @@ final class Driver implements AutoCloseable {
 
     private void carryOut(DriverCommand command) {
         RunningAttempt current = running;
+        Errands group = errands;
         switch (command) {
-            case DriverCommand.Open open -> ask(() -> openAttempt(open), DriverEvent.NotOpened::new);
+            case DriverCommand.Open open ->
+                ask(group, () -> openAttempt(open, group), failure -> new DriverEvent.NotOpened(reasonOf(failure)));
             case DriverCommand.SendGrant sendGrant -> current.grantSender.sendGrant(sendGrant.grant());
             case DriverCommand.Sample sample ->
-                ask(() -> sample(current, sample), reason -> new DriverEvent.NotFed(sample.attempt(), reason));
+                ask(
+                        sampling,
+                        () -> sample(current, sample),
+                        failure -> new DriverEvent.NotFed(sample.attempt(), reasonOf(failure)));
             case DriverCommand.Commit commit ->
-                ask(() -> commit(current, commit), reason -> new DriverEvent.NotCommitted(commit.attempt(), reason));
+                ask(
+                        group,
+                        () -> commit(current, commit),
+                        failure -> new DriverEvent.NotCommitted(commit.attempt(), reasonOf(failure)));
             case DriverCommand.ReleaseSpools(long before) ->
-                background.execute(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
+                group.start(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
             case DriverCommand.DiscardSpools(var spools) ->
-                background.execute(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
-            case DriverCommand.Reconsider reconsider -> background.execute(() -> reconsider(current, reconsider));
+                group.start(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
+            case DriverCommand.Reconsider reconsider -> group.start(() -> reconsider(current, reconsider));
             case DriverCommand.Close(var _, var reason) -> {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
                 closeAttempt();
             }
-            case DriverCommand.End(var error) -> background.execute(() -> end(error));
+            case DriverCommand.CancelSampling _ -> sampling.cancel();
+            case DriverCommand.End(var error) -> end(error, (finisher, run) -> finisher.finish(run, error));
+            case DriverCommand.EndUnjudged(var error) ->
+                end(error, (finisher, run) -> finisher.finishUnjudged(run, error));
         }
     }
 
-    private void ask(Supplier<DriverEvent> call, Function<String, DriverEvent> setback) {
-        background.execute(() -> handle(outcomeOf(call, setback)));
-    }
-
-    /** Runs a command, and sorts its failures into those that the cluster may get over and those that it never will. */
-    private DriverEvent outcomeOf(Supplier<DriverEvent> call, Function<String, DriverEvent> setback) {
-        try {
-            return activityWatch.during(call);
-        } catch (ModelException | FeedException | EncodingException | ProgramException e) {
-            return new DriverEvent.FailedForGood(e.getMessage());
-        } catch (ClusterException | FencedException e) {
-            return setback.apply(e.getMessage());
-        } catch (RuntimeException e) {
-            if (!closed) {
-                LOG.warn(e, "Job %d met an unexpected failure", job.id());
+    /** Runs a command, and answers it whatever happens, unless it has been cancelled. */
+    private void ask(Errands group, Supplier<DriverEvent> call, Function<Throwable, DriverEvent> setback) {
+        group.start(() -> {
+            boolean allWereUp = cluster.membership().areAllAlive();
+            try {
+                answer(group, activityWatch.during(call));
+            } catch (RuntimeException | StackOverflowError e) {
+                answer(group, eventFor(e, setback.apply(e), allWereUp, group));
+            } catch (Error e) {
+                // The thread's handler then logs the error, and ends the node if it was for lack of memory.
+                answer(group, eventFor(e, setback.apply(e), allWereUp, group));
+                throw e;
             }
-            return setback.apply(e.getMessage() == null ? e.toString() : e.getMessage());
+        });
+    }
+
+    private synchronized void answer(Errands group, DriverEvent event) {
+        if (group.isCancelled()) {
+            return;
         }
+        try {
+            handle(event);
+        } catch (RuntimeException | Error e) {
+            // The state machine may be half way through the event, so a new driver must start from the catalog.
+            close();
+            throw e;
+        }
+    }
+
+    private DriverEvent eventFor(Throwable failure, DriverEvent setback, boolean allWereUp, Errands group) {
+        Diagnosis diagnosis = Diagnosis.of(failure);
+        if (!group.isCancelled()) {
+            log(diagnosis, failure);
+        }
+        DriverEvent suspect = new DriverEvent.Suspect(setback, diagnosis.reason());
+        DriverEvent fatal = new DriverEvent.FailedForGood(diagnosis.reason());
+        return switch (diagnosis.outlook()) {
+            case PASSING -> setback;
+            case SUSPECT -> allWereUp && cluster.membership().areAllAlive() ? suspect : setback;
+            // Sampling reads only the source and the encoding. Other commands also read files that a new attempt makes
+            // again.
+            case LOST -> setback instanceof DriverEvent.NotFed ? fatal : suspect;
+            case FINAL -> setback instanceof DriverEvent.NotEnded ? suspect : fatal;
+        };
+    }
+
+    /** Logs a failure, unless it is the same as the last. */
+    private void log(Diagnosis diagnosis, Throwable failure) {
+        if (!diagnosis.reason().equals(lastLogged)) {
+            lastLogged = diagnosis.reason();
+            if (diagnosis.outlook() == Diagnosis.Outlook.SUSPECT) {
+                LOG.warn(failure, "Job %d met an unexpected failure", job.id());
+            } else {
+                LOG.info("Job %d has a setback: %s", job.id(), diagnosis.reason());
+            }
+        }
+    }
+
+    private static String reasonOf(Throwable failure) {
+        return Diagnosis.of(failure).reason();
     }
 
     /**
      * Opens and lays out an attempt. All that may refuse comes before the transaction, so that a stalled job does not
      * fill the log with attempts.
      */
-    private DriverEvent openAttempt(DriverCommand.Open open) {
+    private DriverEvent openAttempt(DriverCommand.Open open, Errands group) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Job recorded = Jobs.find(snapshot, job.id())
                 .filter(Job::isActive)
@@ -267,6 +309,9 @@ final class Driver implements AutoCloseable {
                 new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, attemptLayout, from));
         synchronized (this) {
             attempt = run.attempt();
+            if (group.isCancelled()) {
+                throw new CancellationException("The job is ending");
+            }
             running = new RunningAttempt(run, resumePoint, attemptLayout, leases, grantSender, committer);
             latest = Optional.of(attemptLayout);
         }
@@ -307,11 +352,14 @@ final class Driver implements AutoCloseable {
         }
         sampledEarly = true;
         long until = goal.lastReachable(from, millis.orElse(0), now());
-        background.execute(() -> {
+        sampling.start(() -> {
             try {
                 activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until));
-            } catch (RuntimeException _) {
-                // The attempt's own request will meet the same failure, and report it.
+            } catch (RuntimeException e) {
+                // The attempt's own request tries again, and reports its failure.
+                if (!sampling.isCancelled()) {
+                    log(Diagnosis.of(e), e);
+                }
             }
         });
     }
@@ -363,49 +411,45 @@ final class Driver implements AutoCloseable {
         return status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
     }
 
-    private void end(Optional<String> error) {
+    private void end(Optional<String> error, BiFunction<JobFinisher, RunId, JobFinisher.Outcome> finish) {
+        sampling.cancel();
+        errands.cancel();
+        errands = new Errands();
+        boolean firstTry = !ending;
+        ending = true;
+        ask(
+                errands,
+                () -> {
+                    if (firstTry) {
+                        noteEnd(error);
+                    }
+                    return recordEnd(finish);
+                },
+                failure -> new DriverEvent.NotEnded(
+                        Optional.of(reasonOf(failure)), failure instanceof CatalogUnavailable));
+    }
+
+    private void noteEnd(Optional<String> error) {
         error.ifPresentOrElse(
                 reason -> LOG.warn(
                         "Job %d of model '%s' fails: %s", job.id(), job.terms().model(), reason),
                 () -> LOG.info(
                         "Job %d of model '%s' ends", job.id(), job.terms().model()));
         latest.ifPresent(layoutController::calibrate);
-        try {
-            recordEnd(error);
-        } catch (FencedException | InterruptedException _) {
-            // The job has ended or moved on. If it is still to be driven from here, a new driver will do it.
-        }
-        close();
     }
 
-    private void recordEnd(Optional<String> error) throws InterruptedException {
-        JobFinisher finisher = new JobFinisher(cluster, store, validator);
-        RunId run = new RunId(job.id(), attempt);
-        long failingSince = Long.MAX_VALUE;
-        while (!closed) {
-            Duration patience = stopRequested ? JUDGING_PATIENCE_IF_STOPPED : JUDGING_PATIENCE;
-            try {
-                JobFinisher.Outcome outcome = now() - patience.toMillis() > failingSince
-                        ? finisher.finishUnjudged(run, error)
-                        : activityWatch.during(() -> finisher.finish(run, error));
-                if (outcome != JobFinisher.Outcome.OVERTAKEN) {
-                    // If the job is still active, it gets a new driver once this one is closed.
-                    return;
-                }
-            } catch (FencedException e) {
-                throw e;
-            } catch (RuntimeException e) {
-                Optional<String> setback = Optional.of("Cannot end the job yet: " + e.getMessage());
-                if (!closed && !setback.equals(endingSetback)) {
-                    LOG.warn("Job %d cannot end yet: %s", job.id(), e);
-                }
-                endingSetbackAt = now();
-                endingSetback = setback;
-                // Time without a catalog does not count: the job could not have ended in it either way.
-                failingSince = e instanceof CatalogUnavailable ? Long.MAX_VALUE : Math.min(failingSince, now());
+    /** Closes this driver, unless it has to try again. If the job is then still active, it gets a new one. */
+    private DriverEvent recordEnd(BiFunction<JobFinisher, RunId, JobFinisher.Outcome> finish) {
+        try {
+            JobFinisher finisher = new JobFinisher(cluster, store, validator);
+            if (finish.apply(finisher, new RunId(job.id(), attempt)) != JobFinisher.Outcome.OVERTAKEN) {
+                close();
             }
-            cluster.clock().sleep(JobCalls.RETRY_DELAY);
+        } catch (FencedException _) {
+            // The job has ended or moved on.
+            close();
         }
+        return new DriverEvent.NotEnded(Optional.empty(), false);
     }
 
     private void closeAttempt() {
@@ -430,7 +474,8 @@ final class Driver implements AutoCloseable {
         if (!closed) {
             closed = true;
             closeAttempt();
-            background.shutdownNow();
+            sampling.cancel();
+            errands.cancel();
             Thread.startVirtualThread(jobFeeds::close);
         }
     }

@@ -152,7 +152,7 @@ public final class Drivers implements AutoCloseable {
                 changes.drainPermits();
                 try {
                     tick();
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | StackOverflowError | LinkageError | AssertionError e) {
                     LOG.error(e, "The drivers failed, and start afresh");
                     drivers.values().forEach(Driver::close);
                 }

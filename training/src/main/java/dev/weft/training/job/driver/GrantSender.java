@@ -1,7 +1,7 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -11,6 +11,7 @@ import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
 import dev.weft.planner.Plan;
+import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.Grant;
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
 final class GrantSender implements AutoCloseable {
     private static final Logger LOG = Logger.get(GrantSender.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration UNANSWERED_MAX = Duration.ofSeconds(14);
+    private static final int TRIES_MIN = 3;
 
     private interface Interruptible {
         void run() throws InterruptedException;
@@ -102,11 +105,16 @@ final class GrantSender implements AutoCloseable {
                         new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of());
                 routes.forEach(route -> route.grants.put(leasedGrant));
             }
-        } catch (RuntimeException e) {
-            if (!(e instanceof ClusterException) && !Thread.currentThread().isInterrupted()) {
+        } catch (RuntimeException | StackOverflowError e) {
+            Diagnosis diagnosis = Diagnosis.of(e);
+            var setback = new DriverEvent.NotCommitted(assignment.run().attempt(), diagnosis.reason());
+            if (diagnosis.outlook() == Diagnosis.Outlook.PASSING
+                    || Thread.currentThread().isInterrupted()) {
+                events.accept(setback);
+            } else {
                 LOG.warn(e, "Run %s could not be granted more iterations", assignment.run());
+                events.accept(new DriverEvent.Suspect(setback, diagnosis.reason()));
             }
-            events.accept(new DriverEvent.NotCommitted(assignment.run().attempt(), e.getMessage()));
         }
     }
 
@@ -135,20 +143,29 @@ final class GrantSender implements AutoCloseable {
             }
         } catch (RemoteFailure e) {
             reason = "refuses its share of the job: " + e.getMessage();
+        } catch (Unreachable _) {
+            reason = "does not answer the calls of the leading gateway, at " + node.address();
         }
         events.accept(new DriverEvent.NodeDroppedOut(assignment.run().attempt(), node.id(), reason));
     }
 
     /**
-     * Repeats a call until it is answered. Only the state machine gives up on a silent node, which ends in an
-     * interrupt.
+     * Repeats a call until it is answered. The state machine gives up on a node that is silent, but it cannot know of one
+     * whose own calls get through.
+     *
+     * @throws Unreachable if there is no answer for as long as a node that stands still is waited for
      */
     private <Q> boolean callUntilAnswered(Peer node, Endpoint<Q, Boolean> endpoint, Q request)
             throws InterruptedException {
-        while (true) {
+        Deadline patience = Deadline.after(UNANSWERED_MAX, cluster.clock());
+        for (int tries = 1; ; tries++) {
             try {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
-            } catch (Unreachable _) {
+            } catch (Unreachable e) {
+                // A single try can outlast the patience if this gateway itself stood still.
+                if (patience.passed() && tries >= TRIES_MIN) {
+                    throw e;
+                }
                 cluster.clock().sleep(JobCalls.RETRY_DELAY);
             }
         }

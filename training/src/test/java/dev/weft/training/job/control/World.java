@@ -18,13 +18,12 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Plays the cluster for a {@link JobStateMachine}, on a clock of its own, and checks each command as it obeys it. */
 final class World {
-    private static final long SPOOL_ITERATIONS = 100_000;
-
     private record Timer(long at, long order, Runnable action) {}
 
     record Commit(long version, long at) {}
@@ -41,12 +40,22 @@ final class World {
     long iterationMillis = 10;
     long scanMillis = 50;
     long commitMillis = 20;
+    long openMillis = 5;
+    Optional<DriverEvent.Watched> watched = Optional.empty();
+    long spoolIterations = 100_000;
+    /** The lost version that attempts compute again. */
+    OptionalLong restoring = OptionalLong.empty();
+    /** Gives the answer that takes the place of a command's work, if it is to fail. */
+    Function<DriverCommand, Optional<DriverEvent>> failure = _ -> Optional.empty();
+
     long bytesPerNode = 1000;
     boolean loseNextCommitsAnswer;
 
     long now;
     long iteration;
     long attempt;
+    boolean unjudged;
+    boolean samplingCancelled;
     long millisWithoutGrant;
     List<NodeProcessId> crew = List.of();
     Optional<DriverCommand.End> end = Optional.empty();
@@ -111,25 +120,40 @@ final class World {
 
     private void tick() {
         tell(new DriverEvent.Tick(List.copyOf(alive), Set.copyOf(cold), Set.copyOf(troubled)));
+        watched.ifPresent(this::tell);
         crew.stream().filter(this::isWell).forEach(node -> tell(report(node, List.of(), List.of(), Optional.empty())));
         after(100, this::tick);
     }
 
     private void obey(DriverCommand command) {
-        assertThat(end).as("commands after the end").isEmpty();
+        if (end.isPresent()) {
+            assertThat(command)
+                    .as("commands after the end")
+                    .isInstanceOfAny(DriverCommand.End.class, DriverCommand.EndUnjudged.class);
+        }
+        Optional<DriverEvent> answer = failure.apply(command);
+        if (answer.isPresent()) {
+            after(5, () -> tell(answer.get()));
+            return;
+        }
         switch (command) {
-            case DriverCommand.Open open -> after(5, () -> open(open));
+            case DriverCommand.Open open -> after(openMillis, () -> open(open));
             case DriverCommand.SendGrant sendGrant -> inAttempt(1, () -> permit(sendGrant.grant()));
             case DriverCommand.Sample sample ->
                 after(
                         scanMillis,
                         () -> tell(new DriverEvent.Fed(
-                                sample.attempt(), new Spool(sample.from(), sample.from() + SPOOL_ITERATIONS, null))));
+                                sample.attempt(), new Spool(sample.from(), sample.from() + spoolIterations, null))));
             case DriverCommand.Commit commit -> after(commitMillis, () -> commit(commit));
             case DriverCommand.Reconsider(long number, var trusted) -> reconsider(number, trusted);
             case DriverCommand.Close _ -> crew = List.of();
             case DriverCommand.End ending -> end = Optional.of(ending);
             case DriverCommand.ReleaseSpools(long before) -> assertThat(before).isLessThanOrEqualTo(committed() + 1);
+            case DriverCommand.EndUnjudged(var error) -> {
+                end = Optional.of(new DriverCommand.End(error));
+                unjudged = true;
+            }
+            case DriverCommand.CancelSampling _ -> samplingCancelled = true;
             case DriverCommand.DiscardSpools _ -> {}
         }
     }
@@ -144,7 +168,7 @@ final class World {
     }
 
     private void open(DriverCommand.Open open) {
-        if (open.trusted().isEmpty()) {
+        if (open.trusted().isEmpty() || alive.isEmpty()) {
             tell(new DriverEvent.NotOpened("nobody is up"));
             return;
         }
@@ -153,8 +177,8 @@ final class World {
         grant = new Grant(iteration, List.of(), List.of());
         computing = false;
         idleSince = now;
-        tell(new DriverEvent.Opened(new OpenedAttempt(
-                ++attempt, committed(), OptionalLong.empty(), crew, bytesPerNode, iterationMillis, 0, true)));
+        tell(new DriverEvent.Opened(
+                new OpenedAttempt(++attempt, committed(), restoring, crew, bytesPerNode, iterationMillis, 0, true)));
     }
 
     private void permit(Grant next) {

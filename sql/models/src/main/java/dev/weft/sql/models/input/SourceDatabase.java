@@ -12,12 +12,13 @@ import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.FeedException;
-import dev.weft.training.input.UnexplainedFailure;
+import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import io.airlift.log.Logger;
+import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -48,11 +50,26 @@ final class SourceDatabase implements SourceEngine {
     private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
 
     /**
-     * Recognises the errors that the cluster caused. Another node's exception arrives as a stand-in, whose text begins
+     * Recognises the classes of the errors that the cluster caused. Another node's exception arrives as a stand-in, whose text begins
      * with the name of its class.
      */
     private static final Pattern FAULTS_OF_THE_CLUSTER =
             Pattern.compile("^dev\\.weft\\.|^java\\.(io|nio|net|util\\.concurrent)\\.|Interrupted|OutOfMemory");
+
+    /** The errors of a query that is too large in itself, unlike one that other queries have crowded out. */
+    private static final Set<ErrorCode> OVER_A_LIMIT = Stream.of(
+                    StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
+                    StandardErrorCode.EXCEEDED_GLOBAL_MEMORY_LIMIT,
+                    StandardErrorCode.EXCEEDED_FUNCTION_MEMORY_LIMIT,
+                    StandardErrorCode.EXCEEDED_SPILL_LIMIT,
+                    StandardErrorCode.EXCEEDED_CPU_LIMIT,
+                    StandardErrorCode.EXCEEDED_TIME_LIMIT,
+                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                    StandardErrorCode.OPTIMIZER_TIMEOUT,
+                    StandardErrorCode.PAGE_TOO_LARGE,
+                    StandardErrorCode.QUERY_HAS_TOO_MANY_STAGES)
+            .map(StandardErrorCode::toErrorCode)
+            .collect(Collectors.toUnmodifiableSet());
 
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
@@ -225,15 +242,20 @@ final class SourceDatabase implements SourceEngine {
                 throw new FeedException("The model's query failed: " + e.getRawMessage(), e);
             }
             String message = "Cannot read the model's source: " + e.getRawMessage();
-            throw isUnexplained(e) ? new UnexplainedFailure(message, e) : new ClusterException(message, e);
+            throw OVER_A_LIMIT.contains(e.getErrorCode()) || isUnexplained(e)
+                    ? new SuspectFailure(message, e)
+                    : new ClusterException(message, e);
         }
     }
 
     private static boolean isUnexplained(TrinoException failure) {
-        return Stream.of(StandardErrorCode.GENERIC_INTERNAL_ERROR, StandardErrorCode.COMPILER_ERROR)
+        return Stream.of(
+                                StandardErrorCode.GENERIC_INTERNAL_ERROR,
+                                StandardErrorCode.COMPILER_ERROR,
+                                StandardErrorCode.FUNCTION_IMPLEMENTATION_ERROR)
                         .anyMatch(code -> code.toErrorCode().equals(failure.getErrorCode()))
                 && Throwables.getCausalChain(failure).stream()
-                        .map(Throwable::toString)
+                        .map(cause -> cause.toString().split(":", 2)[0])
                         .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
     }
 

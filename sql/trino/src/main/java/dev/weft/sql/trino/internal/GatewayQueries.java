@@ -148,6 +148,8 @@ public final class GatewayQueries implements InternalQueries {
                     throw new TrinoException(NOT_SUPPORTED, "Expected a query, such as a SELECT");
                 }
                 return work.apply(session, parsed);
+            } catch (StackOverflowError e) {
+                throw new TrinoException(NOT_SUPPORTED, "The query, with its views, is nested too deeply", e);
             } finally {
                 metadata.cleanupQuery(session);
                 transactions.asyncAbort(transaction);
@@ -208,7 +210,7 @@ public final class GatewayQueries implements InternalQueries {
         return queriesWith(token)
                 .findFirst()
                 .map(QueryProgress::of)
-                .orElse(new ProgressWatch.Reading(0, "a query that has not been dispatched"));
+                .orElse(ProgressWatch.Reading.ofQuery(0, "a query that has not been dispatched"));
     }
 
     private Stream<DispatchQuery> queriesWith(String token) {

@@ -42,6 +42,6 @@ final class QueryProgress {
         String state = nodes.isEmpty()
                 ? "is " + info.getState().name().toLowerCase(Locale.ROOT).replace('_', ' ')
                 : "has work left on " + nodes;
-        return new ProgressWatch.Reading(work, "query %s, which %s".formatted(info.getQueryId(), state));
+        return ProgressWatch.Reading.ofQuery(work, "query %s, which %s".formatted(info.getQueryId(), state));
     }
 }
