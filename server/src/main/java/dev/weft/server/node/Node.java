@@ -20,6 +20,7 @@ import dev.weft.sql.spi.Extension;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
 import dev.weft.sql.tables.audit.AuditLog;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
@@ -87,7 +88,7 @@ final class Node implements AutoCloseable {
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         if (cluster.self().gateway()) {
-            own(new CronRunner(cluster.catalog(), training));
+            own(new CronRunner(cluster.catalog(), training, CatalogQuota::checked));
         }
         monitor.serving(
                 new NodeMetrics(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));

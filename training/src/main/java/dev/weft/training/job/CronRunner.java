@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.job.records.TrainingSchedule;
@@ -12,6 +13,7 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Starts the runs that schedules ask for, while this gateway leads. It remembers nothing: see {@link TrainingSchedule}. */
 public final class CronRunner implements AutoCloseable {
@@ -20,12 +22,18 @@ public final class CronRunner implements AutoCloseable {
 
     private final Catalog catalog;
     private final TrainingService trainingService;
+    private final UnaryOperator<Transaction.Builder> quota;
     private final BackgroundLoop loop;
 
-    /** Starts the runner. The gateway must already be able to run a model's query. */
-    public CronRunner(Catalog catalog, TrainingService trainingService) {
+    /**
+     * Starts the runner. The gateway must already be able to run a model's query.
+     *
+     * @param quota throws if the catalog has no room for a job
+     */
+    public CronRunner(Catalog catalog, TrainingService trainingService, UnaryOperator<Transaction.Builder> quota) {
         this.catalog = catalog;
         this.trainingService = trainingService;
+        this.quota = quota;
         this.loop = BackgroundLoop.start("job-schedules", () -> TICK, this::tick);
     }
 
@@ -55,7 +63,7 @@ public final class CronRunner implements AutoCloseable {
             trainingService.submit(
                     ModelRef.toAnyNamed(schedule.model()),
                     order.get(),
-                    transaction -> schedule.started(transaction, now));
+                    transaction -> quota.apply(schedule.started(transaction, now)));
             LOG.info("Model '%s' starts its run of %s", schedule.model(), schedule.due());
         } catch (RuntimeException e) {
             if (Throwables.getCausalChain(e).stream().anyMatch(CronRunner::mayPass)) {

@@ -118,10 +118,13 @@ public final class Versions {
     }
 
     public static void deleteAll(Transaction.Builder transaction, Model model) {
-        for (String prefix : List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model))) {
-            transaction.requireUnchangedUnder(prefix);
-            transaction.snapshot().scan(prefix).forEach(entry -> transaction.delete(entry.key()));
-        }
+        prefixes(model)
+                .forEach(prefix -> transaction.requireUnchangedUnder(prefix).deleteUnder(prefix));
+    }
+
+    /** Where a model's versions, recipes and tags are. */
+    public static List<String> prefixes(Model model) {
+        return List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model));
     }
 
     private static String prefix(Model model) {

@@ -27,7 +27,8 @@ import java.util.OptionalLong;
 public final class Jobs {
     public static final int MACHINES_PER_BLOCK_MIN = 2;
 
-    private static final String PREFIX = "job/";
+    public static final String PREFIX = "job/";
+
     private static final int ACTIVE_JOBS_MAX = 64;
     private static final int ACTIVE_JOBS_EACH_MAX = 16;
     private static final int ENDED_JOBS_KEPT = 200;

@@ -96,7 +96,7 @@ public record TrainingSchedule(
                 .put(key(model), new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence)));
     }
 
-    private static String key(String model) {
+    static String key(String model) {
         return PREFIX + model.toLowerCase(Locale.ROOT);
     }
 }

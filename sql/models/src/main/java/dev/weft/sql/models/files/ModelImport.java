@@ -5,6 +5,7 @@ import static dev.weft.training.model.ModelException.invalid;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -44,7 +45,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
                 cluster.membership().probeMajority(snapshot);
                 var change = ModelChanges.startFrom(
                         snapshot, before, new TrainingRecipe(-1, model, source), version.asOf(Instant.now()));
-                return lease.guardAndEnd(pin.guard(change)).build();
+                return CatalogQuota.checked(lease.guardAndEnd(pin.guard(change)))
+                        .build();
             });
             return version;
         }

@@ -24,7 +24,6 @@ import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.accounts.Rights;
-import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
@@ -194,7 +193,6 @@ final class DefiningStatements {
     private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
         Rights.claimAfresh(
                 change, Models.key(model.name()), model.definition().source().user(), seen);
-        CatalogQuota.checked(change.snapshot(), change.build());
         return change;
     }
 
@@ -310,8 +308,7 @@ final class DefiningStatements {
             Model model = checked.get(snapshot);
             Model altered = model.withDefinition(model.definition().altered(alter.options()));
             bind(altered, Optional.empty());
-            return CatalogQuota.checked(
-                    snapshot, ModelChanges.alter(snapshot, altered).build());
+            return ModelChanges.alter(snapshot, altered).build();
         });
         return List.of();
     }

@@ -25,7 +25,6 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
-import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.StandardErrorCode;
@@ -189,7 +188,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
                 rule.accept(access.permissions(scope.user(), snapshot), change);
-                return CatalogQuota.checked(snapshot, change.build());
+                return change.build();
             });
         } catch (CatalogUnavailable e) {
             throw WeftError.ofCommand(e);

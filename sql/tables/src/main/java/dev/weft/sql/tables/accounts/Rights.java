@@ -36,6 +36,11 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         grants = Map.copyOf(grants);
     }
 
+    /** The key of the record that holds an object's rights. */
+    public static String key(String object) {
+        return PREFIX + object;
+    }
+
     /** @param object the key of the object's own record */
     public static Rights of(Snapshot snapshot, String object) {
         return snapshot.get(PREFIX + object, Rights.class).orElse(NONE);

@@ -3,21 +3,29 @@ package dev.weft.sql.tables.catalog;
 import static io.airlift.units.DataSize.succinctBytes;
 import static io.trino.spi.StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES;
 
+import com.google.common.collect.Streams;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelFootprint;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
 import io.trino.spi.TrinoException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
  * Keeps what users define from outgrowing the gateways, which hold the whole catalog in memory. Whatever makes the
- * catalog smaller always passes, and training's own commits are never asked.
+ * catalog smaller always passes. Training's own commits are never asked, so a job is charged for them when it starts.
  */
 public final class CatalogQuota {
     /**
@@ -34,36 +42,42 @@ public final class CatalogQuota {
 
     private CatalogQuota() {}
 
-    /** Returns the transaction, or throws if it would take the catalog or one of its owners beyond their limits. */
-    public static Transaction checked(Snapshot before, Transaction change) {
-        List<Entry> written = change.puts().stream()
-                .map(put -> new Entry(put.key(), put.json(), 0, put.roots()))
-                .toList();
-        Stream<String> touched = Stream.concat(written.stream().map(Entry::key), change.deletes().stream());
-        long growth = bytes(written)
-                - bytes(touched.flatMap(key -> before.get(key).stream()).toList());
-        if (growth <= 0) {
-            return change;
+    /** Throws if a change would take the catalog or one of its owners beyond their limits. */
+    public static Transaction.Builder checked(Transaction.Builder change) {
+        check(change.snapshot(), change.build());
+        return change;
+    }
+
+    /** Does as {@link #checked} does, for a transaction that was made from this snapshot. */
+    public static void check(Snapshot before, Transaction change) {
+        Snapshot after = change.applyTo(before, before.revision());
+        List<String> put = change.puts().stream().map(Transaction.Put::key).toList();
+        Stream<String> swept = change.sweeps().stream()
+                .flatMap(sweep -> before.scan(sweep.prefix()).stream())
+                .map(Entry::key);
+        List<Entry> written = entries(after, put.stream());
+        if (bytes(written) <= bytes(entries(before, Streams.concat(put.stream(), change.deletes().stream(), swept)))) {
+            return;
         }
         written.forEach(entry -> requireModest(entry, before.get(entry.key())));
-        Snapshot after = before.advance(before.revision(), written, change.deletes());
-        long total = bytes(after.scan(""));
+        long total = bytes(after.scan(""))
+                + activeJobs(after)
+                        .mapToLong(job -> ModelFootprint.bytesToCome(after, job))
+                        .sum();
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
         }
         // No owner may hold more than is left free. So one can take half, a second a quarter, and it takes very many to
         // fill the catalog.
         if (total > BYTES_MAX / 2) {
-            written.stream()
-                    .flatMap(entry -> Rights.of(after, entry.key()).owner().stream())
-                    .distinct()
-                    .filter(owner -> !owner.equals(Accounts.ADMIN) && bytesOwnedBy(owner, after) > BYTES_MAX - total)
-                    .findAny()
-                    .ifPresent(owner -> {
-                        throw refusal("%s owns more of the catalog than is left for everyone else".formatted(owner));
-                    });
+            Map<String, Long> earlier = bytesByOwner(before);
+            bytesByOwner(after).forEach((owner, bytes) -> {
+                boolean grows = bytes > earlier.getOrDefault(owner, 0L);
+                if (grows && !owner.equals(Accounts.ADMIN) && bytes > BYTES_MAX - total) {
+                    throw refusal("%s owns more of the catalog than is left for everyone else".formatted(owner));
+                }
+            });
         }
-        return change;
     }
 
     private static void requireModest(Entry entry, Optional<Entry> old) {
@@ -81,17 +95,42 @@ public final class CatalogQuota {
         }
     }
 
-    private static long bytesOwnedBy(String owner, Snapshot snapshot) {
-        List<Entry> owned = new ArrayList<>();
-        Rights.under(snapshot, "").forEach((key, rights) -> {
-            if (rights.isOwnedBy(owner) && snapshot.get(key).orElse(null) instanceof Entry entry) {
-                owned.add(entry);
-                if (Tables.isRelationKey(key) && entry.as(Relation.class) instanceof Relation.Table table) {
-                    owned.addAll(snapshot.scan(Tables.historyPrefix(table)));
-                }
-            }
-        });
-        return bytes(owned);
+    /** Charges each object with all that hangs on it to its owner. What has no owner is made by administrators. */
+    private static Map<String, Long> bytesByOwner(Snapshot snapshot) {
+        Map<String, Long> owned = new HashMap<>();
+        BiConsumer<String, Long> charge = (object, bytes) ->
+                Rights.of(snapshot, object).owner().ifPresent(owner -> owned.merge(owner, bytes, Long::sum));
+        for (String object : Rights.under(snapshot, "").keySet()) {
+            List<Entry> records = entries(snapshot, Stream.of(object, Rights.key(object)));
+            charge.accept(object, bytes(records) + bytes(partsOf(object, snapshot)));
+        }
+        activeJobs(snapshot)
+                .forEach(job ->
+                        charge.accept(Models.key(job.terms().model()), ModelFootprint.bytesToCome(snapshot, job)));
+        for (Entry job : snapshot.scan(Jobs.PREFIX)) {
+            owned.merge(job.as(Job.class).terms().user(), bytes(List.of(job)), Long::sum);
+        }
+        return owned;
+    }
+
+    private static List<Entry> partsOf(String object, Snapshot snapshot) {
+        if (object.startsWith(Models.PREFIX)
+                && snapshot.get(object, Model.class).orElse(null) instanceof Model model) {
+            return ModelFootprint.records(snapshot, model);
+        }
+        if (Tables.isRelationKey(object)
+                && snapshot.get(object, Relation.class).orElse(null) instanceof Relation.Table table) {
+            return snapshot.scan(Tables.historyPrefix(table));
+        }
+        return List.of();
+    }
+
+    private static Stream<Job> activeJobs(Snapshot snapshot) {
+        return Jobs.all(snapshot).stream().filter(Job::isActive);
+    }
+
+    private static List<Entry> entries(Snapshot snapshot, Stream<String> keys) {
+        return keys.distinct().flatMap(key -> snapshot.get(key).stream()).toList();
     }
 
     private static long bytes(List<Entry> entries) {
@@ -105,6 +144,6 @@ public final class CatalogQuota {
     private static TrinoException refusal(String reason) {
         return new TrinoException(
                 GENERIC_INSUFFICIENT_RESOURCES,
-                reason + "; nothing was changed. Drop tables, views or models, or lower keep_versions");
+                reason + "; nothing was changed. Drop tables, views or models, or lower keep_versions or keep_jobs");
     }
 }

@@ -64,7 +64,7 @@ public final class TableCommitter {
         patiently(() -> catalog.update(snapshot -> {
             Transaction.Builder change = Transaction.on(snapshot);
             rule.accept(change);
-            return CatalogQuota.checked(snapshot, change.build());
+            return change.build();
         }));
     }
 

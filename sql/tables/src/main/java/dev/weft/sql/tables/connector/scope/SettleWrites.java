@@ -28,6 +28,11 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
         return snapshot.get(FENCES + user).map(Entry::revision).orElse(0L);
     }
 
+    /** Whether a transaction is this statement's own, which must work also when the catalog is full. */
+    static boolean isSettling(Transaction transaction) {
+        return transaction.puts().stream().allMatch(put -> put.key().startsWith(FENCES));
+    }
+
     static Condition notSince(Snapshot snapshot, String user) {
         long revision = revision(snapshot, user);
         return revision == 0 ? new Condition.Absent(FENCES + user) : new Condition.AtRevision(FENCES + user, revision);

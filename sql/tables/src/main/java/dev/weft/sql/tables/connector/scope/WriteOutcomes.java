@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.ErrorType;
 import io.trino.spi.TrinoException;
@@ -163,6 +164,9 @@ public final class WriteOutcomes {
 
         @Override
         public Transaction sending(Snapshot base, Transaction transaction) {
+            if (!SettleWrites.isSettling(transaction)) {
+                CatalogQuota.check(base, transaction);
+            }
             awaitClient(base);
             progress.begin();
             return transaction.requiring(SettleWrites.notSince(base, user));

@@ -1,0 +1,41 @@
+package dev.weft.training.job.records;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Versions;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a model takes of the catalog. A job's commits are never refused, so the room for them is counted from its start. */
+public final class ModelFootprint {
+    /** More than the record of one version takes, with its key. */
+    private static final int VERSION_BYTES = 800;
+
+    private ModelFootprint() {}
+
+    /** The records that belong to a model, besides its own and its jobs'. */
+    public static List<Entry> records(Snapshot snapshot, Model model) {
+        return Stream.concat(
+                        Versions.prefixes(model).stream().flatMap(prefix -> snapshot.scan(prefix).stream()),
+                        snapshot.get(TrainingSchedule.key(model.name())).stream())
+                .toList();
+    }
+
+    /** The most that an active job's commits will yet add to its model's records. */
+    public static long bytesToCome(Snapshot snapshot, Job job) {
+        TrainingRecipe recipe = job.recipe().orElseThrow();
+        Model model = recipe.model();
+        long places =
+                model.options().keepVersions() - Versions.all(snapshot, model).size();
+        long iterations =
+                job.terms().target().orElse(Integer.MAX_VALUE + job.terms().startVersion())
+                        - Versions.latestNumber(snapshot, model);
+        long versions = Math.max(
+                0, Math.min(places, iterations / Math.max(1, job.terms().commitEvery())));
+        // Its last version may be kept as the end of a job, besides the checkpoints.
+        return Json.write(recipe).length() + (versions + 1) * VERSION_BYTES;
+    }
+}
