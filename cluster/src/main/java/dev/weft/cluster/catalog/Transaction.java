@@ -77,11 +77,6 @@ public record Transaction(
         sweeps = sweeps == null ? List.of() : List.copyOf(sweeps);
     }
 
-    public Transaction(
-            String requestId, long baseRevision, List<Condition> conditions, List<Put> puts, List<String> deletes) {
-        this(requestId, baseRevision, conditions, puts, deletes, List.of());
-    }
-
     /** Starts a transaction from a recent snapshot. Only what is explicitly required of that snapshot is checked. */
     public static Builder on(Snapshot snapshot) {
         return new Builder(snapshot);
@@ -101,7 +96,7 @@ public record Transaction(
     public Transaction requiring(Condition condition) {
         List<Condition> all = new ArrayList<>(conditions);
         all.add(condition);
-        return new Transaction(requestId, baseRevision, all, puts, deletes);
+        return new Transaction(requestId, baseRevision, all, puts, deletes, sweeps);
     }
 
     public boolean writesNothing() {

@@ -21,6 +21,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
 import dev.weft.sql.tables.audit.AuditLog;
 import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
@@ -52,6 +53,7 @@ final class Node implements AutoCloseable {
         ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
         var audit = own(new AuditLog(cluster, settings.directory()));
         var access = new Access(cluster.catalog(), listenerSettings.passwords(), audit);
+        own(new SchemaRepair(cluster.catalog()));
         List<Extension> extensions = new ArrayList<>();
         extensions.add(new AccessExtension(cluster.catalog(), access));
         extensions.add(new NodesExtension(

@@ -1,5 +1,6 @@
 package dev.weft.server.shell;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,6 +10,8 @@ import java.util.List;
  * @param unfinished what follows the last semicolon, if that is more than comments
  */
 record StatementSplitter(List<Piece> finished, List<Piece> unfinished) {
+    private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
+
     /** One statement from its first word on, and the line and column (from 1) where that word stands. */
     record Piece(String sql, int line, int column) {}
 
@@ -51,7 +54,9 @@ record StatementSplitter(List<Piece> finished, List<Piece> unfinished) {
     /** Skips a comment. Returns {@code at} itself unless a comment starts there and is closed. */
     private static int endOfComment(String text, int at) {
         if (text.startsWith("--", at)) {
-            return after(text, "\n", at);
+            // As in Trino's grammar, a carriage return ends a line too.
+            int end = LINE_END.indexIn(text, at);
+            return end < 0 ? text.length() : end + 1;
         }
         int close = text.startsWith("/*", at) ? text.indexOf("*/", at + 2) : -1;
         return close < 0 ? at : close + 2;

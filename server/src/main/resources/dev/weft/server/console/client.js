@@ -5,6 +5,12 @@ export class SignInNeeded extends Error {}
 const BUSY_STATUSES = [429, 502, 503, 504];
 const BUSY_ATTEMPTS = 20;
 
+/** What a gateway leaves its client to remember and send back: session properties, such as the time zone, and prepared statements. */
+const SETTINGS = [
+  {header: 'X-Trino-Session', set: 'X-Trino-Set-Session', clear: 'X-Trino-Clear-Session'},
+  {header: 'X-Trino-Prepared-Statement', set: 'X-Trino-Added-Prepare', clear: 'X-Trino-Deallocated-Prepare'},
+];
+
 export const quoted = name => `"${name.replaceAll('"', '""')}"`;
 export const literal = text => `'${text.replaceAll("'", "''")}'`;
 export const pause = millis => new Promise(resolve => setTimeout(resolve, millis));
@@ -15,6 +21,7 @@ const keepLargeIntegers = (_, value, context) =>
 
 export class Client {
   #headers = {'X-Trino-Source': 'weft-console', 'X-Trino-Catalog': 'weft', 'X-Trino-Schema': 'main'};
+  #settings = new Map(SETTINGS.map(({header}) => [header, new Map()]));
 
   /** The password stays in this object: with no cookie and nothing cached, no other site can act as the user. */
   constructor(user, password) {
@@ -79,9 +86,25 @@ export class Client {
     if (!response.ok) {
       throw new Error(await response.text());
     }
-    for (const part of ['Catalog', 'Schema']) {
-      this.#headers[`X-Trino-${part}`] = response.headers.get(`X-Trino-Set-${part}`) ?? this.#headers[`X-Trino-${part}`];
-    }
+    this.#remember(response.headers);
     return method === 'DELETE' ? null : JSON.parse(await response.text(), keepLargeIntegers);
+  }
+
+  #remember(headers) {
+    for (const part of ['Catalog', 'Schema']) {
+      this.#headers[`X-Trino-${part}`] = headers.get(`X-Trino-Set-${part}`) ?? this.#headers[`X-Trino-${part}`];
+    }
+    // Names and values arrive URL-encoded, and go back as they came.
+    const items = header => headers.get(header)?.split(/,\s*/) ?? [];
+    for (const {header, set, clear} of SETTINGS) {
+      const byName = this.#settings.get(header);
+      items(set).forEach(pair => byName.set(pair.split('=')[0], pair));
+      items(clear).forEach(name => byName.delete(name));
+      if (byName.size > 0) {
+        this.#headers[header] = [...byName.values()].join(',');
+      } else {
+        delete this.#headers[header];
+      }
+    }
   }
 }

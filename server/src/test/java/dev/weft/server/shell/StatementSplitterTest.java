@@ -21,6 +21,13 @@ final class StatementSplitterTest {
         assertThat(statementSplitter.unfinished()).isEmpty();
     }
 
+    @Test
+    void aCarriageReturnEndsAComment() {
+        assertThat(StatementSplitter.split("-- nightly\rSELECT 1;\r").finished())
+                .extracting(Piece::sql)
+                .containsExactly("SELECT 1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"SELECT 1", "SELECT ';", "SELECT 1 -- ;", "SELECT /* ;", "/* ;", "SELECT $$ ; $$"})
     void waitsForTheRest(String text) {

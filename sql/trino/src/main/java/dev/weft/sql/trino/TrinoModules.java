@@ -11,8 +11,10 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.Extension;
+import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.AbandonedQueryReaper;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AdmittingDispatcher;
@@ -32,6 +34,7 @@ import dev.weft.sql.trino.attach.CredentialFilter;
 import dev.weft.sql.trino.attach.Credentials;
 import dev.weft.sql.trino.audit.AuditedRequests;
 import dev.weft.sql.trino.audit.AuditedStatements;
+import dev.weft.sql.trino.audit.FailedStatements;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.command.Dialect;
 import dev.weft.sql.trino.command.LateColumns;
@@ -62,6 +65,7 @@ import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.BoundedPreparedStatements;
 import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.Probes;
+import dev.weft.sql.trino.web.RefusedRequests;
 import dev.weft.sql.trino.web.RetryAdvice;
 import dev.weft.sql.trino.web.StartupGate;
 import dev.weft.sql.trino.web.WebResource;
@@ -79,6 +83,7 @@ import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.FailedDispatchQueryFactory;
 import io.trino.event.QueryMonitor;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
@@ -164,8 +169,9 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, Filter.class)
                     .addBinding()
                     .toInstance(new HostFilter(node.membership(), listenerSettings, probes.paths(), audit));
+            var logins = new Logins(node.catalog(), node.secret(), node.self().cores());
             if (listenerSettings.passwords()) {
-                binder.install(EndpointFilter.at(node));
+                binder.install(EndpointFilter.at(node, logins));
             }
             if (node.self().gateway()) {
                 bindGateway(binder, node, listenerSettings, scopes);
@@ -173,9 +179,14 @@ final class TrinoModules {
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
                 jaxrsBinder(binder).bindInstance(new ListeningClients(scopes.outcomes()));
                 jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
-                jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret())));
+                jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret()), logins));
+                jaxrsBinder(binder).bind(RefusedRequests.class);
                 jaxrsBinder(binder).bind(StartupGate.class);
                 binder.bind(Audit.class).toInstance(audit);
+                binder.bind(FailedDispatchQueryFactory.class)
+                        .to(FailedStatements.class)
+                        .in(Singleton.class);
+                binder.bind(WriteOutcomes.class).toInstance(scopes.outcomes());
                 binder.bind(Commands.class).toInstance(commands);
                 binder.bind(QueryMonitor.class).to(AuditedStatements.class).in(Singleton.class);
                 jaxrsBinder(binder)

@@ -83,6 +83,29 @@ final class ClientsTest {
     }
 
     @Test
+    void theConsoleKeepsItsSettingsAndPreparedStatements() {
+        Path root = Distribution.sourceRoot();
+        Command console = Command.run(
+                List.of(
+                        "node",
+                        root.resolve("testing/acceptance/src/test/node/console-sql.mjs")
+                                .toString(),
+                        root.resolve("server/src/main/resources/dev/weft/server/console/client.js")
+                                .toString(),
+                        cluster.server(2).toString(),
+                        "SET TIME ZONE 'Asia/Tokyo'",
+                        "PREPARE zone FROM SELECT concat(current_timezone(), ', ', ?)",
+                        "PREPARE other FROM SELECT 2",
+                        "EXECUTE zone USING 'a=b'",
+                        "DEALLOCATE PREPARE other",
+                        "EXECUTE other"),
+                Map.of("no_proxy", "*"));
+        assertThat(console.orThrow().out().lines())
+                .containsExactly(
+                        "done", "done", "done", "Asia/Tokyo, a=b", "done", "Prepared statement not found: other");
+    }
+
+    @Test
     void jdbcWithExecuteUpdate() throws SQLException {
         try (Sql updating = Sql.connect(cluster.jdbcUrl(0) + "?sessionProperties=training_as_updates:true");
                 Statement statement = updating.connection().createStatement();

@@ -124,6 +124,19 @@ class HiddenRowsTest {
     }
 
     @Test
+    void rowsThatAreWrittenIntoAClosedViewAreHiddenToo() {
+        admin.execute("CREATE VIEW listed AS SELECT * FROM (VALUES ('n1', 1), ('ceo', 987654)) t(name, salary)");
+        share("unlisted", "SELECT * FROM listed WHERE regexp_like(name, '^n')");
+        refused("EXPLAIN SELECT * FROM unlisted", "Access Denied");
+        refused("SHOW STATS FOR unlisted", "Access Denied");
+        assertThat(reader.longValue("SELECT count(*) FROM unlisted WHERE " + TRAP))
+                .isEqualTo(1);
+
+        admin.execute("GRANT SELECT ON listed TO reader");
+        reader.run("EXPLAIN SELECT * FROM unlisted");
+    }
+
+    @Test
     void theClientProtocolCountsNoRows() throws SQLException {
         String query = "SELECT count(*) FROM joined WHERE salary > 900000";
         assertThat(figures(admin, query)).anyMatch(stats -> stats.getProcessedRows() > 0);

@@ -10,10 +10,16 @@ import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** What protects a cluster that asks for no password. */
@@ -115,6 +121,36 @@ final class TrustingClusterTest {
                             "--\r/*\nPREPARE password */ DELETE FROM tracks WHERE n = 1",
                             "DELETE FROM tracks WHERE n = 2",
                             "EXECUTE IMMEDIATE 'DELETE FROM tracks WHERE n = 3'");
+        }
+    }
+
+    @Test
+    void aWriteThatIsCancelledAfterItsCommitIsNotRecordedAsFailed() throws Exception {
+        String update = "UPDATE balances SET amount = 2";
+        try (Sql reader = cluster.connect(0);
+                HttpClient client = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            reader.execute("CREATE TABLE balances AS SELECT 1 amount");
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            cluster.server(0).resolve("/v1/statement"))
+                    .headers("X-Trino-User", "quitter", "X-Trino-Catalog", "weft", "X-Trino-Schema", "main")
+                    .POST(HttpRequest.BodyPublishers.ofString(update));
+            // The statement cannot finish while its last page, with the count of rows, has not been acknowledged.
+            String page;
+            do {
+                page = client.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                        .body();
+                Matcher next = Pattern.compile("\"nextUri\":\"([^\"]+)").matcher(page);
+                assertThat(next.find()).as(page).isTrue();
+                request.uri(URI.create(next.group(1))).GET();
+            } while (!page.contains("/executing/"));
+            Await.until("the write is made", () -> reader.longValue("SELECT amount FROM balances") == 2);
+            client.send(request.DELETE().build(), HttpResponse.BodyHandlers.discarding());
+
+            String outcome = "SELECT outcome FROM system.audit WHERE user = 'quitter' AND outcome <> 'running'";
+            Await.until("it is recorded", () -> !reader.rows(outcome).isEmpty());
+            assertThat(reader.column(outcome)).singleElement().isIn("finished", "unknown");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.store.FileRef;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.training.model.Models;
@@ -28,7 +29,7 @@ public record BackupListing(
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()
                 .filter(entry -> !isOfTheCluster(entry.key()))
-                .map(entry -> new Put(entry.key(), entry.json(), entry.roots()))
+                .map(entry -> ContentAge.backedUp(snapshot, entry))
                 .toList();
         Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
                 .collect(Collectors.toMap(CopyGroup::id, CopyGroup::copies));

@@ -68,6 +68,13 @@ public abstract sealed class OpenTransfers<H extends AutoCloseable> implements W
         return path.size() == 2 ? json("") : step(held, path.get(2), request);
     }
 
+    /** The request that ends a restore by putting its listing is more than a step. */
+    @Override
+    public final boolean isStep(Request request) {
+        return request.path().size() > 1
+                && !(request.method().equals("PUT") && request.path().contains("listing"));
+    }
+
     private String add(Request request) throws IOException {
         if (open.size() >= TRANSFERS_MAX) {
             throw new ClusterException("Too many %s are under way".formatted(name()));

@@ -82,6 +82,11 @@ public final class Uploads implements WebService {
     }
 
     @Override
+    public boolean isStep(Request request) {
+        return request.path().size() > 1;
+    }
+
+    @Override
     public Response answer(Request request) throws IOException {
         List<String> path = request.path();
         if (path.isEmpty() || !path.getFirst().equals("v1")) {

@@ -16,13 +16,13 @@ import dev.weft.sql.models.syntax.ModelStatement.IfExists;
 import dev.weft.sql.models.tables.InputColumnRow;
 import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
-import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
@@ -48,7 +48,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,7 +57,6 @@ final class DefiningStatements {
     static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
 
     private static final int NUMERIC_CLASSES_MAX = 100;
-    private static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
     private final Catalog catalog;
     private final Store store;
@@ -118,7 +116,7 @@ final class DefiningStatements {
             limits.plan(source.user(), () -> check(model, create.program()));
             catalog.update(snapshot -> isWanted(create.model(), create.ifExists(), snapshot)
                     ? open.lease()
-                            .guardAndEnd(owned(ModelChanges.create(snapshot, model), model, before))
+                            .guardAndEnd(owned(ModelChanges.create(snapshot, model), model, before, before.revision()))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
@@ -174,7 +172,8 @@ final class DefiningStatements {
                 clone.version(),
                 model,
                 change -> isWanted(clone.model(), clone.ifExists(), change.snapshot())
-                        ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
+                        ? owned(change, model, before, ContentAge.ofInputs(before, original))
+                                .requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
         return List.of();
     }
@@ -190,14 +189,14 @@ final class DefiningStatements {
         return List.of();
     }
 
-    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen, long fittedAt) {
         Rights.claimAfresh(
-                change, Models.key(model.name()), model.definition().source().user(), seen);
+                change, Models.key(model.name()), model.definition().source().user(), seen, fittedAt);
         return change;
     }
 
     private static boolean isWanted(String name, IfExists ifExists, Snapshot snapshot) {
-        if (BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
+        if (Tables.BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
             throw new ModelException(
                     ModelException.Reason.ALREADY_EXISTS,
                     "A model is a schema of its own, and schema '%s' already exists".formatted(name));

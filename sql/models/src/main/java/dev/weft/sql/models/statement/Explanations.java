@@ -10,6 +10,7 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.TrainingService;
@@ -56,6 +57,10 @@ final class Explanations {
             return List.of(List.of(logical(model, explain.train(), context)));
         }
         TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
+        boolean seesSource = guard.seesSourceOf(model, context.scope());
+        Permissions.require(
+                seesSource || !(trainRequest.extent() instanceof TrainRequest.Epochs),
+                "explain a number of epochs without the right to read the model's source; give ITERATIONS instead");
         List<Machine> machines = trainingService.layouts().machines(explain.analyze() ? 0 : trainRequest.nodes());
         LongFunction<SamplingForecast> sampling =
                 TrainingStatements.withSource(() -> trainingService.forecastSampling(model, machines));
@@ -83,7 +88,6 @@ final class Explanations {
         RunForecast forecast = trainRequest.extent() instanceof TrainRequest.For(var time)
                 ? RunForecast.ofTime(time, explanation, planningMillis / 1e3, sampling)
                 : RunForecast.ofIterations(iterations, explanation, planningMillis / 1e3, sampling);
-        boolean seesSource = guard.seesSourceOf(model, context.scope());
         Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
         List<IterationSplit> splits =

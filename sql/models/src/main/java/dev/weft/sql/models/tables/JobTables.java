@@ -85,7 +85,7 @@ public final class JobTables implements SystemTables {
                                 PLACEMENT, predicate -> placement(access.permissions(scope), predicate)),
                 "trace",
                         scope -> TraceTable.of(
-                                access.permissions(scope.user()).isAdministrator()
+                                () -> access.permissions(scope.user()).isAdministrator()
                                         ? trainingService.tracedNodes()
                                         : List.of()),
                 "iterations", scope -> IterationsTable.of(trainingService, () -> access.permissions(scope)),

@@ -17,6 +17,7 @@ import io.trino.spi.connector.ConnectorPageSource;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** {@code system.trace}: the latest operations of each node's latest run. */
 final class TraceTable {
@@ -36,13 +37,21 @@ final class TraceTable {
 
     private TraceTable() {}
 
-    /** A large cluster's trace has millions of rows, so each node serves its own. */
-    static ProvidedTable of(List<Member> nodes) {
-        List<WorkUnit> parts = nodes.stream()
-                .map(node -> WorkUnit.near(List.of(node.id()), Json.write(new Peer.Named(node.id(), node.address()))))
-                .toList();
-        long rows = ROWS_PER_NODE_GUESS * parts.size();
-        return new ProvidedTable.Distributed(COLUMNS, rows, rows * COLUMNS.size() * Long.BYTES, _ -> parts);
+    /**
+     * A large cluster's trace has millions of rows, so each node serves its own.
+     *
+     * @param nodes asked for each scan, since the statements of a transaction share the table
+     */
+    static ProvidedTable of(Supplier<List<Member>> nodes) {
+        long rows = ROWS_PER_NODE_GUESS * nodes.get().size();
+        return new ProvidedTable.Distributed(
+                COLUMNS,
+                rows,
+                rows * COLUMNS.size() * Long.BYTES,
+                _ -> nodes.get().stream()
+                        .map(node -> WorkUnit.near(
+                                List.of(node.id()), Json.write(new Peer.Named(node.id(), node.address()))))
+                        .toList());
     }
 
     static ConnectorPageSource read(TrainingService trainingService, String payload, List<ColumnMetadata> columns) {

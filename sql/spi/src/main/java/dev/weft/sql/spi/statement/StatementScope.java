@@ -22,6 +22,9 @@ public interface StatementScope {
     /** The user who sent the statement. */
     String user();
 
+    /** Whether this is the scope of a transaction that a client began. Its snapshot may be much older than the statement. */
+    boolean spansStatements();
+
     /** Whether the record with this key is among the frozen tables of an internal query. */
     boolean isFrozen(String key);
 }

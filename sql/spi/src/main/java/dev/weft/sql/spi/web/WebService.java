@@ -15,6 +15,14 @@ public interface WebService {
 
     Response answer(Request request) throws IOException;
 
+    /**
+     * Whether a request is only a step of a transfer that an earlier one began. The audit log leaves those out unless they
+     * fail, and has a line for every other.
+     */
+    default boolean isStep(Request request) {
+        return false;
+    }
+
     /** @param path the segments after the service's name */
     record Request(String method, List<String> path, Map<String, String> parameters, String user, InputStream body) {}
 

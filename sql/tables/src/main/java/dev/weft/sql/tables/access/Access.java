@@ -50,11 +50,18 @@ public final class Access {
     }
 
     public Permissions permissions(String user, Snapshot snapshot) {
-        return new Permissions(user, snapshot, enforced, queries);
+        return new Permissions(user, snapshot, snapshot, enforced, queries);
     }
 
     public Permissions permissions(StatementScope scope) {
-        return permissions(scope.user(), scope.snapshot());
+        return permissions(scope.user(), scope);
+    }
+
+    /** The user's permissions in a statement. A transaction keeps its snapshot, but no right that has been revoked since. */
+    public Permissions permissions(String user, StatementScope scope) {
+        Snapshot snapshot = scope.snapshot();
+        return new Permissions(
+                user, snapshot, scope.spansStatements() ? catalog.latest() : snapshot, enforced, queries);
     }
 
     void connect(InternalQueries gatewayQueries) {

@@ -2,8 +2,10 @@ package dev.weft.sql.tables.access;
 
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs the statements about users, roles and grants. They work, and are recorded, also where nothing is enforced. */
 public record AccessExtension(Catalog catalog, Access access) implements Extension {
@@ -45,7 +48,16 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
 
     @Override
     public Optional<Command> command(String sql) {
-        return AccessParser.parse(sql, Tables.DEFAULT_SCHEMA).map(statement -> new Command() {
+        Optional<AccessStatement> parsed = AccessParser.parse(sql, Tables.DEFAULT_SCHEMA);
+        // A gateway hashes a password as its statement arrives. One that it could not find must never come into use.
+        if (parsed.flatMap(AccessStatement::newPassword)
+                .filter(password -> !password.hashed())
+                .isPresent()) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "A password cannot be kept secret inside another statement like this; send the statement by itself");
+        }
+        return parsed.map(statement -> new Command() {
             @Override
             public List<ColumnMetadata> columns() {
                 return columnsOf(statement);
@@ -61,25 +73,36 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 // The statement is parsed again, since only now is the client's schema known.
                 AccessStatement resolved =
                         AccessParser.parse(sql, context.schema()).orElseThrow();
-                List<List<Object>> rows = execute(resolved, context.scope());
-                if (columns().isEmpty()) {
-                    recordChange(resolved, sql, context);
+                if (onlyReads()) {
+                    return execute(resolved, context.scope());
                 }
-                return rows;
+                try {
+                    execute(resolved, context.scope());
+                } catch (TrinoException e) {
+                    if (e.getErrorCode().equals(WeftError.OUTCOME_UNKNOWN.toErrorCode())) {
+                        recordChange(resolved, sql, context, "unknown");
+                    }
+                    throw e;
+                }
+                recordChange(resolved, sql, context, "finished");
+                return List.of();
             }
         });
     }
 
     /**
      * Writes a change of users or grants to the audit log. The client is told of the change only once that is on the
-     * disk.
+     * disk. A text that the log would shorten is recorded by what it does, since its ends may be all padding.
      */
-    private void recordChange(AccessStatement statement, String sql, Command.Context context) {
+    private void recordChange(AccessStatement statement, String sql, Command.Context context, String outcome) {
         String object = statement instanceof ChangePrivileges grant ? "On " + grant.object() : null;
-        access.audit()
-                .record(AuditEvent.of(AuditStream.GRANTS, context.scope().user(), null)
-                        .withStatement(context.session().getQueryId(), statement.withoutPassword(sql))
-                        .withOutcome("finished", object));
+        String text = statement.withoutPassword(sql);
+        for (String line : text.length() <= AuditEvent.STATEMENT_LENGTH_MAX ? List.of(text) : statement.changes()) {
+            access.audit()
+                    .record(AuditEvent.of(AuditStream.GRANTS, context.scope().user(), null)
+                            .withStatement(context.session().getQueryId(), line)
+                            .withOutcome(outcome, object));
+        }
         access.audit().flush();
     }
 
@@ -103,20 +126,23 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 return AccessListings.grants(access.permissions(scope), show.object());
             }
             case CreateUser create ->
-                administer(
+                create(
                         scope,
                         "create users",
-                        change -> create(
-                                change,
-                                Account.user(create.name(), create.password().hash()),
-                                create.ifNotExists()));
+                        Account.user(create.name(), create.password().hash()),
+                        create.ifNotExists());
             case CreateRole create ->
-                administer(
-                        scope,
-                        "create roles",
-                        change -> create(change, Account.bare(create.name(), Account.Kind.ROLE), create.ifNotExists()));
+                create(scope, "create roles", Account.bare(create.name(), Account.Kind.ROLE), create.ifNotExists());
             case AlterUser alter -> update(scope, (permissions, change) -> setPassword(permissions, change, alter));
-            case Drop drop -> administer(scope, "drop users or roles", change -> drop(change, drop));
+            case Drop drop -> {
+                administer(scope, "drop users or roles", change -> drop(change, drop));
+                try {
+                    forget(drop.name());
+                } catch (ClusterException | TrinoException _) {
+                    // The account is gone. What is left of its grants has no effect, and goes before the name is
+                    // reused.
+                }
+            }
             case ChangeRoles roles -> administer(scope, "grant or revoke roles", change -> changeRoles(change, roles));
             case ChangePrivileges grant ->
                 update(scope, (permissions, change) -> changePrivileges(permissions, change, grant));
@@ -124,11 +150,30 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         return List.of();
     }
 
-    private static void create(Transaction.Builder change, Account account, boolean ifNotExists) {
-        if (!ifNotExists
-                || Accounts.find(change.snapshot(), account.name(), account.kind())
-                        .isEmpty()) {
-            Accounts.create(change, account);
+    private void create(StatementScope scope, String action, Account account, boolean ifNotExists) {
+        try {
+            forget(account.name());
+        } catch (CatalogUnavailable e) {
+            throw WeftError.ofCommand(e);
+        }
+        administer(scope, action, change -> {
+            if (!ifNotExists
+                    || Accounts.find(change.snapshot(), account.name(), account.kind())
+                            .isEmpty()) {
+                Accounts.create(change, account);
+            }
+        });
+    }
+
+    /** Takes back all that was granted to a dropped user or role, in as many transactions as that takes. */
+    private void forget(String name) {
+        Function<Snapshot, Transaction> some = snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.forgetSome(change, name);
+            return change.build();
+        };
+        while (!some.apply(catalog.latest()).writesNothing()) {
+            catalog.update(some);
         }
     }
 

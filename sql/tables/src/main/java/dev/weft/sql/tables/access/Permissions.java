@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.access;
 
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -8,7 +7,6 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
-import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
@@ -19,12 +17,16 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What one user may do at one snapshot of the catalog. */
+/**
+ * What one user may do with the objects at one snapshot of the catalog. In a transaction that snapshot may be old, and
+ * the roles and grants are then taken from a current one.
+ */
 public final class Permissions {
     private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
             StandardErrorCode.SCHEMA_NOT_FOUND.toErrorCode(),
@@ -36,15 +38,17 @@ public final class Permissions {
 
     private final String user;
     private final Snapshot snapshot;
+    private final Snapshot current;
     private final InternalQueries queries;
     private final Set<String> names;
     private final boolean administrator;
 
-    Permissions(String user, Snapshot snapshot, boolean enforced, InternalQueries queries) {
+    Permissions(String user, Snapshot snapshot, Snapshot current, boolean enforced, InternalQueries queries) {
         this.user = user;
         this.snapshot = snapshot;
+        this.current = current;
         this.queries = queries;
-        this.names = enforced ? Accounts.namesOf(snapshot, user) : Set.of(user);
+        this.names = enforced ? Accounts.namesOf(current, user) : Set.of(user);
         this.administrator = !enforced || names.contains(Accounts.ADMINISTRATORS);
     }
 
@@ -96,7 +100,7 @@ public final class Permissions {
         return manages(object)
                 || !Collections.disjoint(granted(rightsOver(object)), object.privileges())
                 || (object instanceof Securable.Schema(String schema)
-                        && Rights.under(snapshot, Tables.prefix(schema)).values().stream()
+                        && Rights.under(current, Tables.prefix(schema)).values().stream()
                                 .anyMatch(rights -> holds(rights, object.privileges())));
     }
 
@@ -116,7 +120,7 @@ public final class Permissions {
     /** Whether there is anywhere that the user could put rows. */
     public boolean mayLoad() {
         return administrator
-                || Rights.under(snapshot, "").values().stream()
+                || Rights.under(current, "").values().stream()
                         .anyMatch(rights -> holds(rights, Set.of(Privilege.CREATE, Privilege.INSERT)));
     }
 
@@ -135,6 +139,9 @@ public final class Permissions {
         if (TRYING_A_SOURCE.isBound() || !sees(model)) {
             return false;
         }
+        if (current != snapshot && !new Permissions(user, current, current, true, queries).seesSourceOf(model)) {
+            return false;
+        }
         Rights rights = Rights.of(snapshot, Models.key(model.name()));
         SourceQuery source = model.definition().trainingSource();
         InternalQuery query = InternalQuery.of(source.sql(), user)
@@ -143,7 +150,7 @@ public final class Permissions {
         try {
             InternalQueries.Description read =
                     ScopedValue.where(TRYING_A_SOURCE, true).call(() -> queries.describe(query));
-            return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, rights.since());
+            return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
         } catch (TrinoException e) {
             return rights.isOwnedBy(user) && SOURCE_HAS_CHANGED.contains(e.getErrorCode());
         }
@@ -154,19 +161,9 @@ public final class Permissions {
         return names.contains(name);
     }
 
-    private boolean isWhatTheOwnerRead(InternalQueries.Description read, long modelSince) {
+    private boolean isWhatTheOwnerRead(InternalQueries.Description read, long fittedAt) {
         return read.functions().stream().noneMatch(function -> function.name().equals("current_user"))
-                && read.frozen().records().keySet().stream().allMatch(key -> since(key) <= modelSince);
-    }
-
-    /**
-     * The revision since which an object has been the same thing. A view that is replaced can show something else
-     * entirely, whereas a table's old versions stay a part of it.
-     */
-    private long since(String key) {
-        Entry entry = snapshot.get(key).orElseThrow();
-        boolean view = Tables.isRelationKey(key) && entry.as(Relation.class) instanceof Relation.View;
-        return view ? entry.revision() : Rights.of(snapshot, key).since();
+                && read.frozen().records().keySet().stream().allMatch(key -> ContentAge.of(snapshot, key) <= fittedAt);
     }
 
     /**
@@ -184,8 +181,14 @@ public final class Permissions {
     }
 
     private Stream<Rights> rightsOver(Securable object) {
-        return Stream.concat(Stream.of(object), object.container().stream())
-                .map(each -> Rights.of(snapshot, each.key()));
+        return Stream.concat(Stream.of(object), object.container().stream()).map(each -> currentRights(each.key()));
+    }
+
+    /** An object that has been dropped or renamed since the snapshot keeps only its owner, as its grants may have been revoked. */
+    private Rights currentRights(String key) {
+        Rights then = Rights.of(snapshot, key);
+        Rights now = Rights.of(current, key);
+        return now.isOfSameObjectAs(then) ? now : then.withGrants(Map.of());
     }
 
     private Set<Privilege> granted(Stream<Rights> all) {

@@ -10,10 +10,10 @@ import static dev.weft.sql.tables.accounts.Privilege.UPDATE;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditTable;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Models;
@@ -24,12 +24,14 @@ import io.trino.spi.connector.SchemaRoutineName;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.function.SchemaFunctionName;
 import io.trino.spi.security.ViewExpression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Answers Trino's questions about the catalog {@code weft}, from the same snapshot in which the statement finds its
@@ -45,17 +47,26 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The text in the row filter that marks a view which runs with someone else's rights, for the planner to find. */
     public static final String FOREIGN_VIEW = "$foreign_view";
 
+    /** The text that marks a view inside such a view, if the statement's sender may not read it by itself. */
+    public static final String CLOSED_VIEW = "$closed_view";
+
     /** The column of a model's tables of vectors that has the source's own keys. */
     public static final String KEY_COLUMN = "key_id";
 
     private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", "input_columns", BATCHES);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
-    private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
+    private static final Set<String> OPEN_SCHEMAS = Tables.BUILT_IN_SCHEMAS;
+
+    /** What a password that could not be checked is good for: finding out what is wrong. */
+    private static final Set<String> OPEN_WITHOUT_A_MAJORITY = Set.of("jobs", "nodes");
 
     @Override
     public void checkCanSelectFromColumns(
             ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
         if (needsNoRight(context, table)) {
+            if (!OPEN_WITHOUT_A_MAJORITY.contains(table.getTableName())) {
+                SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
+            }
             return;
         }
         Permissions permissions = permissions(context);
@@ -93,11 +104,15 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         if (!needsNoRight(context, table)) {
             requireSight(context, table);
         }
-        return isForeignView(context, table)
-                ? List.of(ViewExpression.builder()
-                        .expression("'%s' IS NOT NULL".formatted(FOREIGN_VIEW))
+        if (!access.enforced() || OPEN_SCHEMAS.contains(table.getSchemaName())) {
+            return List.of();
+        }
+        return Tables.view(StatementScope.of(context.getTransactionHandle()).snapshot(), table).stream()
+                .flatMap(view -> marksOf(context, table, view.decoded().getOwner()).stream())
+                .map(mark -> ViewExpression.builder()
+                        .expression("'%s' IS NOT NULL".formatted(mark))
                         .build())
-                : List.of();
+                .toList();
     }
 
     @Override
@@ -322,16 +337,38 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                 || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
     }
 
-    private boolean isForeignView(ConnectorSecurityContext context, SchemaTableName name) {
-        if (!access.enforced() || OPEN_SCHEMAS.contains(name.getSchemaName())) {
-            return false;
+    /** @param definer the user with whose rights the view runs, unless it runs with its invoker's */
+    private List<String> marksOf(ConnectorSecurityContext context, SchemaTableName view, Optional<String> definer) {
+        StatementScope scope = StatementScope.of(context.getTransactionHandle());
+        Permissions invoker = permissions(context);
+        List<String> marks = new ArrayList<>();
+        if (!invoker.isAdministrator()
+                && definer.filter(name -> !name.equals(invoker.user())).isPresent()) {
+            marks.add(FOREIGN_VIEW);
         }
-        Permissions permissions = permissions(context);
-        return !permissions.isAdministrator()
-                && Tables.view(permissions.snapshot(), name)
-                        .flatMap(view -> view.decoded().getOwner())
-                        .filter(owner -> !owner.equals(permissions.user()))
-                        .isPresent();
+        if (!invoker.user().equals(scope.user()) && !needsNoRight(context, view)) {
+            if (definer.isEmpty()) {
+                requireNoOtherAuthor(invoker, view, scope);
+            }
+            if (!access.permissions(scope).may(SELECT, new Securable.Table(view))) {
+                marks.add(CLOSED_VIEW);
+            }
+        }
+        return marks;
+    }
+
+    /**
+     * Refuses to lend the rights of a view's owner to a view inside it that somebody else can define. With {@code SECURITY
+     * INVOKER}, that one could read whatever the owner can.
+     */
+    private void requireNoOtherAuthor(Permissions lender, SchemaTableName view, StatementScope scope) {
+        require(
+                Stream.of(Tables.key(view), Tables.schemaKey(view.getSchemaName()))
+                        .flatMap(key -> Rights.of(scope.snapshot(), key).owner().stream())
+                        .allMatch(owner -> owner.equals(lender.user())
+                                || access.permissions(owner, scope).isAdministrator()),
+                "lend the rights of %s to the view %s, which has SECURITY INVOKER and which another user can replace"
+                        .formatted(lender.user(), view));
     }
 
     private static boolean seesSource(Permissions permissions, SchemaTableName table) {
@@ -342,19 +379,19 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     /**
      * The object whose grants cover a table. The tables of a model go with the model, and a listing such as {@code
-     * t$files} with its table.
+     * t$files} with its table. A stored table comes first, as it does when a name is resolved.
      */
     private static Securable objectOf(Permissions permissions, SchemaTableName name) {
-        Securable model = new Securable.Model(name.getSchemaName());
-        if (model.existsIn(permissions.snapshot())) {
-            return model;
-        }
         Securable table = new Securable.Table(name);
         int mark = name.getTableName().lastIndexOf('$');
-        return mark < 1 || table.existsIn(permissions.snapshot())
+        Securable listed = mark < 1
                 ? table
                 : new Securable.Table(new SchemaTableName(
                         name.getSchemaName(), name.getTableName().substring(0, mark)));
+        return Stream.of(table, listed, new Securable.Model(name.getSchemaName()))
+                .filter(object -> object.existsIn(permissions.snapshot()))
+                .findFirst()
+                .orElse(listed);
     }
 
     private void requireSight(ConnectorSecurityContext context, SchemaTableName table) {
@@ -379,8 +416,6 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      */
     private Permissions permissions(ConnectorSecurityContext context) {
         SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
-        return access.permissions(
-                context.getIdentity().getUser(),
-                StatementScope.of(context.getTransactionHandle()).snapshot());
+        return access.permissions(context.getIdentity().getUser(), StatementScope.of(context.getTransactionHandle()));
     }
 }

@@ -3,8 +3,11 @@ package dev.weft.sql.tables.accounts;
 import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_FOUND;
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
 import com.google.common.collect.Sets;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Account.Kind;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Where users and roles are in the catalog, and how they change. A rule refuses by throwing. */
 public final class Accounts {
@@ -31,6 +35,7 @@ public final class Accounts {
     public static final String PUBLIC = "public";
 
     private static final String PREFIX = "account/";
+    private static final int FORGOTTEN_BYTES_MAX = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[a-z0-9_][a-z0-9_.@-]{0,63}");
     private static final Map<String, Account> BUILT_IN = Map.of(
             ADMIN, Account.bare(ADMIN, Kind.USER).withRoles(Set.of(ADMINISTRATORS)),
@@ -62,9 +67,10 @@ public final class Accounts {
         Deque<String> pending = new ArrayDeque<>();
         find(snapshot, user, Kind.USER).ifPresent(_ -> pending.addAll(List.of(user, PUBLIC)));
         for (String name = pending.poll(); name != null; name = pending.poll()) {
-            if (names.add(name)) {
-                find(snapshot, name).ifPresent(account -> pending.addAll(account.roles()));
-            }
+            // A role that is being dropped may still be listed.
+            find(snapshot, name)
+                    .filter(account -> names.add(account.name()))
+                    .ifPresent(account -> pending.addAll(account.roles()));
         }
         return names;
     }
@@ -81,6 +87,10 @@ public final class Accounts {
             throw new TrinoException(
                     ALREADY_EXISTS, "A dropped user named '%s' still owns something; see SHOW GRANTS".formatted(name));
         }
+        if (!mentionsOf(change.snapshot(), name).isEmpty()) {
+            throw new TrinoException(TRANSACTION_CONFLICT, "'%s' is still being dropped; try again".formatted(name));
+        }
+        Rights.requireAllUnchanged(change.requireUnchangedUnder(PREFIX));
         put(change, account);
     }
 
@@ -88,24 +98,54 @@ public final class Accounts {
         put(change, get(change, user, Kind.USER).withPassword(password));
     }
 
-    /** Drops a user or role, and takes back all that was granted to it. */
+    /**
+     * Drops a user or role. What was granted to it has no effect from then on, and may be too much to take back in the same
+     * transaction: {@link #forgetSome} does that, and the name cannot be used again until it has.
+     */
     public static void drop(Transaction.Builder change, String name, Kind kind) {
         get(change, name, kind);
         if (BUILT_IN.containsKey(name)) {
             throw new TrinoException(INVALID_ARGUMENTS, "'%s' is built in, and cannot be dropped".formatted(name));
         }
-        change.requireUnchangedUnder(PREFIX);
-        for (Account member : change.snapshot().scan(PREFIX, Account.class)) {
-            if (member.roles().contains(name)) {
-                put(change, member.withRoles(Sets.difference(member.roles(), Set.of(name))));
-            }
-        }
-        Rights.forget(change, name);
         if (kind == Kind.USER) {
             put(change, Account.bare(name, Kind.FORMER_USER));
         } else {
             change.delete(PREFIX + name);
         }
+    }
+
+    /**
+     * Takes back as much as fits into a transaction of what was granted to a dropped user or role. It writes nothing once
+     * all is gone, or if the name is in use.
+     */
+    public static void forgetSome(Transaction.Builder change, String name) {
+        if (find(change.snapshot(), name).isPresent()) {
+            return;
+        }
+        change.requireUnchanged(PREFIX + name);
+        long bytes = 0;
+        for (Entry mention : mentionsOf(change.snapshot(), name)) {
+            // The key stands in a condition too.
+            int size = Json.toBytes(List.of(mention.key(), mention)).length;
+            if (bytes > 0 && bytes + size > FORGOTTEN_BYTES_MAX) {
+                return;
+            }
+            bytes += size;
+            Optional<String> object = Rights.objectOf(mention.key());
+            if (object.isPresent()) {
+                Rights.regrant(change, object.get(), List.of(name), Set::clear);
+            } else {
+                Account member = mention.as(Account.class);
+                put(change, member.withRoles(Sets.difference(member.roles(), Set.of(name))));
+            }
+        }
+    }
+
+    /** The records that grant something to a name, or that give it to someone as a role. */
+    private static List<Entry> mentionsOf(Snapshot snapshot, String name) {
+        Stream<Entry> members = snapshot.scan(PREFIX).stream()
+                .filter(entry -> entry.as(Account.class).roles().contains(name));
+        return Stream.concat(members, Rights.granting(snapshot, name)).toList();
     }
 
     public static void grantRoles(Transaction.Builder change, Set<String> roles, String member) {

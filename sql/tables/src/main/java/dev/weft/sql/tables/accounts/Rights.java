@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.accounts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The owner of one schema, table, view or model, and what has been granted on it. It is recorded beside the object, and
@@ -23,14 +25,21 @@ import java.util.function.Consumer;
  * @param owner empty for what is built in, which only administrators manage
  * @param since the revision of the catalog from which the object has had its name
  * @param grants by user or role
+ * @param contentSince the revision from which it has held what it holds, where that may differ: for what was replaced,
+ *     for a model, which may be a clone, and for a view from a backup
  */
-public record Rights(int format, Optional<String> owner, long since, Map<String, Set<Privilege>> grants) {
+public record Rights(
+        int format,
+        Optional<String> owner,
+        long since,
+        Map<String, Set<Privilege>> grants,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince) {
     /** Stands for the catalog {@code weft}, which has no record of its own. */
     public static final String CATALOG = "catalog/weft";
 
     private static final String PREFIX = "rights/";
     private static final int FORMAT = 1;
-    private static final Rights NONE = new Rights(FORMAT, Optional.empty(), 0, Map.of());
+    private static final Rights NONE = new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty());
 
     public Rights {
         grants = Map.copyOf(grants);
@@ -55,6 +64,28 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         return found;
     }
 
+    /** The key of the object whose rights are recorded under a key, if any are. */
+    public static Optional<String> objectOf(String key) {
+        return key.startsWith(PREFIX) ? Optional.of(key.substring(PREFIX.length())) : Optional.empty();
+    }
+
+    public Rights withContentSince(long revision) {
+        return new Rights(FORMAT, owner, since, grants, Optional.of(revision));
+    }
+
+    public Rights withGrants(Map<String, Set<Privilege>> others) {
+        return new Rights(FORMAT, owner, since, others, contentSince);
+    }
+
+    /** Whether these are the rights of the same object, and not of another that has had its name. */
+    public boolean isOfSameObjectAs(Rights other) {
+        return since == other.since && owner.equals(other.owner);
+    }
+
+    public Transaction.Put asRecord(String key) {
+        return new Transaction.Put(key, Json.write(this), List.of());
+    }
+
     public boolean isOwnedBy(String user) {
         return owner.filter(user::equals).isPresent();
     }
@@ -71,13 +102,18 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
             begin(change, object, maker, change.snapshot());
+        } else {
+            Rights replaced = of(change.snapshot(), object)
+                    .withContentSince(change.snapshot().revision() + 1);
+            change.requireUnchanged(PREFIX + object).put(PREFIX + object, replaced);
         }
     }
 
     /** Does as {@link #claim} does, except that the grants on a replaced object end with it. */
-    public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
+    public static void claimAfresh(
+            Transaction.Builder change, String object, String maker, Snapshot seen, long contentSince) {
         checkNotTakenMeanwhile(change, object, maker, seen);
-        begin(change, object, maker, seen);
+        change.put(PREFIX + object, fresh(maker, seen).withContentSince(contentSince));
     }
 
     /**
@@ -85,9 +121,7 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
      * that it saw, and holds only for that object.
      */
     public static void requireSameObject(Transaction.Builder change, String object, Snapshot seen) {
-        Rights now = of(change.snapshot(), object);
-        Rights judged = of(seen, object);
-        if (now.since != judged.since || !now.owner.equals(judged.owner)) {
+        if (!of(change.snapshot(), object).isOfSameObjectAs(of(seen, object))) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,
                     "Something else took the name meanwhile; nothing was changed");
@@ -95,7 +129,11 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
     }
 
     public static void begin(Transaction.Builder change, String object, String owner, Snapshot since) {
-        change.put(PREFIX + object, new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of()));
+        change.put(PREFIX + object, fresh(owner, since));
+    }
+
+    private static Rights fresh(String owner, Snapshot since) {
+        return new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of(), Optional.empty());
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
@@ -104,11 +142,11 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
                 .delete(PREFIX + from)
                 .put(
                         PREFIX + to,
-                        new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants));
+                        new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants, Optional.empty()));
     }
 
     /**
-     * Adapts a record from a backup to another cluster. Its revision keeps its order among the backup's, but comes
+     * Adapts a record from a backup to another cluster. Its revisions keep their order among the backup's, but come
      * before all of that cluster's.
      */
     public static Transaction.Put restored(Transaction.Put record, long backupRevision) {
@@ -116,12 +154,18 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
             return record;
         }
         Rights old = Json.read(record.json(), Rights.class);
-        var rebased = new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants);
-        return new Transaction.Put(record.key(), Json.write(rebased), record.roots());
+        Optional<Long> contentSince = old.contentSince.map(revision -> revision - backupRevision);
+        return new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants, contentSince)
+                .asRecord(record.key());
     }
 
     public static Transaction.Builder end(Transaction.Builder change, String object) {
         return change.delete(PREFIX + object);
+    }
+
+    /** Ends the rights of all objects whose keys have the prefix. */
+    public static void endUnder(Transaction.Builder change, String objectPrefix) {
+        change.deleteUnder(PREFIX + objectPrefix);
     }
 
     /** Sets what each of some users and roles has been granted. */
@@ -135,16 +179,17 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
             grants.put(grantee, privileges);
         }
         grants.values().removeIf(Set::isEmpty);
-        change.requireUnchanged(PREFIX + object).put(PREFIX + object, new Rights(FORMAT, old.owner, old.since, grants));
+        change.requireUnchanged(PREFIX + object).put(PREFIX + object, old.withGrants(grants));
     }
 
-    static void forget(Transaction.Builder change, String grantee) {
+    /** The records of the objects on which something is granted to a user or role. */
+    static Stream<Entry> granting(Snapshot snapshot, String grantee) {
+        return snapshot.scan(PREFIX).stream()
+                .filter(entry -> entry.as(Rights.class).grants.containsKey(grantee));
+    }
+
+    static void requireAllUnchanged(Transaction.Builder change) {
         change.requireUnchangedUnder(PREFIX);
-        under(change.snapshot(), "").forEach((object, rights) -> {
-            if (rights.grants.containsKey(grantee)) {
-                regrant(change, object, List.of(grantee), Set::clear);
-            }
-        });
     }
 
     /**

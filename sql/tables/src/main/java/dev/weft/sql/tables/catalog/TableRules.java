@@ -18,8 +18,8 @@ import io.trino.spi.connector.SchemaNotFoundException;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The changes that can be made to schemas, tables and views. Each is a pure function that adds its conditions and
@@ -33,22 +33,25 @@ public final class TableRules {
     public static void createSchema(Transaction.Builder change, String schema, String owner) {
         // A model is a schema too.
         if (Tables.schemaExists(change.snapshot(), schema)
-                || Models.find(change.snapshot(), schema).isPresent()) {
+                || Models.find(change.snapshot(), Tables.canonical(schema)).isPresent()) {
             throw new TrinoException(ALREADY_EXISTS, "Schema '%s' already exists".formatted(schema));
         }
         change.requireAbsent(Tables.schemaKey(schema))
-                .requireAbsent(Models.key(schema))
+                .requireAbsent(Models.key(Tables.canonical(schema)))
                 .put(Tables.schemaKey(schema), new SchemaRecord(1, owner));
         Rights.begin(change, Tables.schemaKey(schema), owner, change.snapshot());
     }
 
     public static void dropSchema(Transaction.Builder change, String schema, boolean cascade) {
         removeSchema(change, schema);
-        Set<SchemaTableName> names = Tables.relations(change.snapshot(), schema).keySet();
-        if (!cascade && !names.isEmpty()) {
+        Collection<Relation> contents =
+                Tables.relations(change.snapshot(), schema).values();
+        if (!cascade && !contents.isEmpty()) {
             throw new TrinoException(SCHEMA_NOT_EMPTY, "Schema '%s' is not empty".formatted(schema));
         }
-        names.forEach(name -> drop(change, name));
+        // Naming each record could make the transaction too large.
+        contents.forEach(relation -> dropHistory(change, relation));
+        Rights.endUnder(change.deleteUnder(Tables.prefix(schema)), Tables.prefix(schema));
     }
 
     public static void renameSchema(Transaction.Builder change, String from, String to, String owner) {
@@ -133,11 +136,16 @@ public final class TableRules {
     }
 
     public static void drop(Transaction.Builder change, SchemaTableName name) {
-        if (existing(change, name).as(Relation.class) instanceof Table table) {
-            change.snapshot().scan(Tables.historyPrefix(table)).forEach(version -> change.delete(version.key()));
-        }
+        dropHistory(change, existing(change, name).as(Relation.class));
         change.delete(Tables.key(name));
         Rights.end(change, Tables.key(name));
+    }
+
+    private static void dropHistory(Transaction.Builder change, Relation relation) {
+        if (relation instanceof Table table
+                && change.snapshot().last(Tables.historyPrefix(table)).isPresent()) {
+            change.deleteUnder(Tables.historyPrefix(table));
+        }
     }
 
     private static void succeed(Transaction.Builder change, SchemaTableName name, Table old, Table next) {
@@ -164,7 +172,7 @@ public final class TableRules {
         }
     }
 
-    private static void move(Transaction.Builder change, SchemaTableName from, SchemaTableName to) {
+    static void move(Transaction.Builder change, SchemaTableName from, SchemaTableName to) {
         Entry entry = existing(change, from);
         if (Tables.relation(change.snapshot(), to).isPresent()) {
             throw exists(to);

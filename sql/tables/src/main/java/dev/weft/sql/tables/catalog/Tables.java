@@ -2,13 +2,16 @@ package dev.weft.sql.tables.catalog;
 
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.Relation.View;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads schemas, tables and views from a snapshot of the catalog. */
@@ -16,11 +19,22 @@ public final class Tables {
     /** This schema always exists, and has no record. */
     public static final String DEFAULT_SCHEMA = "main";
 
-    private static final String SCHEMAS = "schema/";
+    /** The schemas whose tables the system provides. Nothing can be stored in them, and no model can have their names. */
+    public static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
+
+    static final String SCHEMAS = "schema/";
     private static final String RELATIONS = "table/";
     static final String HISTORY = "table-version/";
 
     private Tables() {}
+
+    /**
+     * A name in the one form in which it is recorded. Trino passes most names in that form, but some as they were typed,
+     * so every key is made through this.
+     */
+    public static String canonical(String name) {
+        return name.toLowerCase(Locale.ENGLISH);
+    }
 
     public static String schemaKey(String schema) {
         return SCHEMAS + escape(schema);
@@ -48,7 +62,8 @@ public final class Tables {
     }
 
     public static boolean schemaExists(Snapshot snapshot, String schema) {
-        return schema.equals(DEFAULT_SCHEMA) || snapshot.get(schemaKey(schema)).isPresent();
+        return canonical(schema).equals(DEFAULT_SCHEMA)
+                || snapshot.get(schemaKey(schema)).isPresent();
     }
 
     public static List<String> schemas(Snapshot snapshot) {
@@ -92,10 +107,10 @@ public final class Tables {
     }
 
     private static String escape(String name) {
-        return name.replace("%", "%25").replace("/", "%2F");
+        return canonical(name).replace("%", "%25").replace("/", "%2F");
     }
 
-    private static String lastName(Entry entry) {
+    static String lastName(Entry entry) {
         return entry.key()
                 .substring(entry.key().lastIndexOf('/') + 1)
                 .replace("%2F", "/")

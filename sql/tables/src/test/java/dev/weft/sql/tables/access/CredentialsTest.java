@@ -1,12 +1,14 @@
 package dev.weft.sql.tables.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.ClusterCertificate;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.sql.spi.statement.FairQueue;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.PasswordHash;
@@ -14,11 +16,13 @@ import dev.weft.testkit.MemoryCatalog;
 import io.airlift.security.pem.PemReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class CredentialsTest {
@@ -54,7 +58,8 @@ final class CredentialsTest {
             return change.build();
         });
         Logins logins = new Logins(catalog, SECRET, 2);
-        assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
+        Logins.Client hers = newConnection();
+        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
 
         var turnedAway = new CountDownLatch(1);
         List<Future<Boolean>> guesses = new ArrayList<>();
@@ -62,7 +67,7 @@ final class CredentialsTest {
             while (turnedAway.getCount() > 0 && guesses.size() < 2000) {
                 guesses.add(guessers.submit(() -> {
                     try {
-                        return logins.verify("ann", "a guess", "here") != SignIn.REFUSED;
+                        return logins.verify("ann", "a guess", newConnection()) != SignIn.REFUSED;
                     } catch (Logins.Busy _) {
                         turnedAway.countDown();
                         return false;
@@ -70,7 +75,7 @@ final class CredentialsTest {
                 }));
             }
             assertThat(turnedAway.getCount()).isZero();
-            assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
         }
         assertThat(guesses).noneMatch(Future::resultNow);
     }
@@ -85,7 +90,7 @@ final class CredentialsTest {
             return change.build();
         });
         Logins logins = new Logins(catalog, SECRET, 2);
-        assertThat(logins.verify("bob", "a guess", "here")).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("bob", "a guess", newConnection())).isEqualTo(SignIn.REFUSED);
 
         var lineIsFull = new CompletableFuture<Void>();
         try (ExecutorService guessers = Executors.newCachedThreadPool()) {
@@ -94,7 +99,7 @@ final class CredentialsTest {
                 guessers.submit(() -> {
                     while (!guessers.isShutdown()) {
                         try {
-                            logins.verify(name, "a guess", "here");
+                            logins.verify(name, "a guess", newConnection());
                         } catch (Logins.Busy _) {
                             lineIsFull.complete(null);
                             Thread.yield();
@@ -103,7 +108,71 @@ final class CredentialsTest {
                 });
             }
             lineIsFull.join();
-            assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
         }
+    }
+
+    /** If the right password got past a full line, being turned away would tell a guesser "wrong" at no cost. */
+    @Test
+    void aFullLineTurnsAGuesserAwayWhetherTheGuessIsRightOrWrong() {
+        Catalog catalog = new MemoryCatalog();
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", CHEAP));
+            return change.build();
+        });
+        var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
+        Logins logins = new Logins(catalog, SECRET, line);
+        Logins.Client hers = newConnection();
+        Logins.Client guesser = newConnection();
+        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "a guess", guesser)).isEqualTo(SignIn.REFUSED);
+
+        FairQueue.Ticket hashing = line.join("another");
+        IntStream.range(0, 4).forEach(party -> line.join("party " + party));
+        for (Logins.Client client : List.of(guesser, newConnection(), new Logins.Client("elsewhere", "1"))) {
+            for (String guess : List.of("open sésame", "another guess")) {
+                assertThatThrownBy(() -> logins.verify("ann", guess, client)).isInstanceOf(Logins.Busy.class);
+            }
+            assertThatThrownBy(() -> logins.verify("admin", "a guess", client)).isInstanceOf(Logins.Busy.class);
+        }
+        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
+        line.leave(hashing);
+    }
+
+    @Test
+    void aUsersNewConnectionGoesAheadOfThoseThatGuessHerPassword() {
+        Catalog catalog = new MemoryCatalog();
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", CHEAP));
+            return change.build();
+        });
+        var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
+        Logins logins = new Logins(catalog, SECRET, line);
+        Logins.Client guesser = newConnection();
+        assertThat(logins.verify("ann", "a guess", guesser)).isEqualTo(SignIn.REFUSED);
+
+        var lineIsFull = new CompletableFuture<Void>();
+        try (ExecutorService guessers = Executors.newCachedThreadPool()) {
+            for (int thread = 0; thread < 8; thread++) {
+                guessers.submit(() -> {
+                    while (!guessers.isShutdown()) {
+                        try {
+                            logins.verify("ann", "a guess", guesser);
+                        } catch (Logins.Busy _) {
+                            lineIsFull.complete(null);
+                            Thread.yield();
+                        }
+                    }
+                });
+            }
+            lineIsFull.join();
+            assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+        }
+    }
+
+    private static Logins.Client newConnection() {
+        return new Logins.Client("here", UUID.randomUUID().toString());
     }
 }

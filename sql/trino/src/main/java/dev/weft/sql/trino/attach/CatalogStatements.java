@@ -104,7 +104,14 @@ public record CatalogStatements(Catalog catalog, Access access, Credentials cred
             if (value.kind() != Kind.STRING && value.kind() != Kind.NUMBER && !value.is("true") && !value.is("false")) {
                 throw tokens.error(value, "Expected a value in single quotes");
             }
-            if (properties.put(name, credentials.stored(name, value.text())) != null) {
+            String stored = credentials.stored(name, value.text());
+            // A gateway encrypts credentials as their statement arrives. This refusal keeps others from being recorded.
+            if (value.kind() != Kind.WORD && !stored.equals(value.text())) {
+                throw tokens.error(
+                        value,
+                        "A key cannot be kept secret inside another statement like this; send the statement by itself");
+            }
+            if (properties.put(name, stored) != null) {
                 throw tokens.error(at, "The property " + name + " is given twice");
             }
         } while (tokens.accept(","));

@@ -64,15 +64,12 @@ public final class Credentials {
         String name = "";
         while (tokens.peek().kind() != Kind.END) {
             attaching |= acceptAttaching(tokens);
-            boolean nested = tokens.accept("EXECUTE", "IMMEDIATE");
             boolean assigned = tokens.accept("=");
             Token token = tokens.next();
             String text = token.text();
-            if (nested && token.kind() == Kind.STRING) {
-                text = conceal(text);
-            } else if (attaching
+            if (attaching
                     && (token.kind() == Kind.STRING && !tokens.peek().is("=")
-                            || assigned && token.kind() == Kind.QUOTED_NAME)) {
+                            || assigned && (token.kind() == Kind.QUOTED_NAME || token.kind() == Kind.NUMBER))) {
                 text = stored(name, text);
             }
             if (!text.equals(token.text())) {

@@ -11,6 +11,7 @@ import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
 import dev.weft.sql.trino.guard.HostFilter;
+import dev.weft.sql.trino.web.WebResource;
 import io.trino.server.InternalAuthenticationManager;
 import io.trino.server.security.AuthenticationException;
 import io.trino.server.security.BasicAuthCredentials;
@@ -18,12 +19,14 @@ import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerResponseContext;
 import jakarta.ws.rs.container.ContainerResponseFilter;
 import jakarta.ws.rs.core.HttpHeaders;
+import jakarta.ws.rs.core.PathSegment;
+import jakarta.ws.rs.core.UriInfo;
 import java.security.Principal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Records sign-ins, transfers, and the requests that a gateway refuses before they become statements. */
 public final class AuditedRequests implements ContainerResponseFilter {
@@ -32,10 +35,12 @@ public final class AuditedRequests implements ContainerResponseFilter {
     private static final int REMEMBERED_MAX = 10_000;
 
     /**
-     * How many segments of a request's path are recorded: those that name the service, and the two that say what is
+     * How many segments of a request's path are recorded: those that name the service, and the three that say what is
      * transferred.
      */
-    private static final int SEGMENTS_RECORDED = 4;
+    private static final int SEGMENTS_RECORDED = 5;
+
+    private static final List<String> PARAMETERS_RECORDED = List.of("model", "version", "tag");
 
     private final Audit audit;
     private final Catalog catalog;
@@ -43,9 +48,6 @@ public final class AuditedRequests implements ContainerResponseFilter {
 
     /** Who has signed in lately. Every request carries the password, so only the first in a while counts as signing in. */
     private final Cache<HashCode, Boolean> signedIn = remembering(Duration.ofMinutes(15));
-
-    /** The transfers that were recorded lately. A backup or an upload is many requests, and gets only one line. */
-    private final Cache<HashCode, Boolean> transferring = remembering(Duration.ofMinutes(1));
 
     public AuditedRequests(Audit audit, Catalog catalog, boolean passwords) {
         this.audit = audit;
@@ -68,10 +70,7 @@ public final class AuditedRequests implements ContainerResponseFilter {
             audit.record(
                     AuditEvent.of(AuditStream.SIGN_INS, user.get(), address).withOutcome("accepted", null));
         }
-        String action = request.getMethod() + " /"
-                + Stream.of(path.split("/"))
-                        .limit(path.startsWith("weft/") ? SEGMENTS_RECORDED : 2)
-                        .collect(Collectors.joining("/"));
+        String action = actionOf(request);
         if (REFUSALS.contains(response.getStatus())) {
             // A browser always asks once without a password.
             if (response.getStatus() != UNAUTHORIZED || request.getHeaderString(HttpHeaders.AUTHORIZATION) != null) {
@@ -81,11 +80,28 @@ public final class AuditedRequests implements ContainerResponseFilter {
                         .withStatement(null, action)
                         .withOutcome("refused", reasonOf(response)));
             }
-        } else if (path.startsWith("weft/") && user.isPresent() && isFirst(transferring, user.get(), address, action)) {
+        } else if (path.startsWith("weft/")
+                && user.isPresent()
+                && !Boolean.TRUE.equals(request.getProperty(WebResource.STEP))) {
             audit.record(AuditEvent.of(AuditStream.CHANGES, user.get(), address)
                     .withStatement(null, action)
                     .withOutcome(response.getStatus() < 400 ? "accepted" : "failed", null));
         }
+    }
+
+    /** What a request asks for, without anything by which its sender could push that out of a line of the log. */
+    private static String actionOf(ContainerRequestContext request) {
+        UriInfo uri = request.getUriInfo();
+        boolean transfer = uri.getPath().startsWith("weft/");
+        String path = uri.getPathSegments().stream()
+                .limit(transfer ? SEGMENTS_RECORDED : 2)
+                .map(PathSegment::getPath)
+                .collect(Collectors.joining("/"));
+        String parameters = PARAMETERS_RECORDED.stream()
+                .filter(name -> transfer && uri.getQueryParameters().containsKey(name))
+                .map(name -> name + "=" + uri.getQueryParameters().getFirst(name))
+                .collect(Collectors.joining("&"));
+        return request.getMethod() + " /" + path + (parameters.isEmpty() ? "" : "?" + parameters);
     }
 
     /**

@@ -8,6 +8,8 @@ import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
 import dev.weft.sql.trino.command.Commands;
 import io.airlift.json.JsonCodec;
 import io.airlift.node.NodeInfo;
@@ -60,11 +62,12 @@ public final class AuditedStatements extends QueryMonitor {
 
     private final Audit audit;
     private final Commands commands;
+    private final WriteOutcomes writes;
     private final Map<QueryId, Running> unrecorded = new ConcurrentHashMap<>();
     private final BackgroundLoop loop;
 
     @Inject
-    AuditedStatements(Audit audit, Commands commands, Injector trino) {
+    AuditedStatements(Audit audit, Commands commands, WriteOutcomes writes, Injector trino) {
         super(
                 JsonCodec.jsonCodec(StagesInfo.class),
                 JsonCodec.jsonCodec(OperatorStats.class),
@@ -79,6 +82,7 @@ public final class AuditedStatements extends QueryMonitor {
                 trino.getInstance(QueryMonitorConfig.class));
         this.audit = audit;
         this.commands = commands;
+        this.writes = writes;
         loop = BackgroundLoop.start("audit-statements", () -> LONG, this::recordLongOnes);
         commands.reportTo(this::recordNested);
     }
@@ -134,11 +138,19 @@ public final class AuditedStatements extends QueryMonitor {
         });
     }
 
+    /** A statement that its client cancels, or leaves, fails in the engine even if its write has been committed. */
     private void recordEnd(BasicQueryInfo query, Optional<ExecutionFailureInfo> failure, String detail) {
         unrecorded.remove(query.getQueryId());
         ErrorCode code = failure.map(ExecutionFailureInfo::errorCode).orElse(null);
+        String id = query.getQueryId().id();
+        Outcome written = code == null ? Outcome.NOTHING : writes.ruleOutCommit(id);
         if (code == null) {
             record(query, false, failure.isEmpty() ? "finished" : "failed", detail);
+        } else if (written == Outcome.UNKNOWN) {
+            record(query, false, "unknown", "Its commit had begun when it ended with " + code.getName());
+        } else if (written == Outcome.COMMITTED) {
+            String outcome = writes.isOwnError(id, code.getName()) ? "failed" : "finished";
+            record(query, false, outcome, "It had committed when it ended with " + code.getName());
         } else if (REFUSALS.contains(code)) {
             record(query, true, "refused", failure.get().message());
         } else {

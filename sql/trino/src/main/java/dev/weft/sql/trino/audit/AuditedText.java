@@ -17,6 +17,7 @@ final class AuditedText {
     private static final Pattern BEFORE_A_SECRET = Pattern.compile("(?i)\\b(password|passwd|hash|identified)");
     private static final Pattern BEFORE_A_CATALOGS_SECRET = Pattern.compile("(?i)key|secret|token|password");
     private static final Pattern ABOUT_ACCOUNTS = Pattern.compile("(?i)\\b(user|role|login|catalog)\\b");
+    private static final Pattern ATTACHING = Pattern.compile("(?i)\\bcatalog\\b");
     private static final Pattern QUOTE = Pattern.compile("['\"]");
     private static final String LEFT_OUT = " [left out]";
 
@@ -51,6 +52,11 @@ final class AuditedText {
         Matcher quote = QUOTE.matcher(sql);
         if (account.find() && quote.find(account.end())) {
             end = Math.min(end, quote.start());
+        }
+        Matcher catalog = ATTACHING.matcher(sql);
+        Matcher property = BEFORE_A_CATALOGS_SECRET.matcher(sql);
+        if (catalog.find() && property.find(catalog.end())) {
+            end = Math.min(end, property.end());
         }
         return upTo(end, sql);
     }

@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.language.Cancellation;
 import dev.weft.language.syntax.ParserCache;
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.spi.syntax.NestedStatements;
 import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.heap.HeapGuard;
 import io.trino.spi.TrinoException;
@@ -73,6 +74,7 @@ public final class Dialect extends SqlParser {
         Checkpoint.pass();
         AnalysisSize.addText(sql);
         Nesting.check(sql);
+        NestedStatements.requireNoSecretInPieces(sql);
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;
         return commands.asCall(sql.substring(start))

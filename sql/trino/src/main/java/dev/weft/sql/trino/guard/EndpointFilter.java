@@ -35,14 +35,13 @@ public final class EndpointFilter implements ContainerRequestFilter {
         this.gateway = role.gateway();
     }
 
-    public static Module at(ClusterNode node) {
+    public static Module at(ClusterNode node, Logins logins) {
         return binder -> {
             binder.bind(Role.class).toInstance(new Role(node.self().gateway()));
             jaxrsBinder(binder).bind(EndpointFilter.class);
             MapBinder.newMapBinder(binder, String.class, Authenticator.class)
                     .addBinding(PasswordCheck.NAME)
-                    .toInstance(new PasswordCheck(new Logins(
-                            node.catalog(), node.secret(), node.self().cores())));
+                    .toInstance(new PasswordCheck(logins));
         };
     }
 

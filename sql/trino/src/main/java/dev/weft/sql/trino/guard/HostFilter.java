@@ -2,6 +2,7 @@ package dev.weft.sql.trino.guard;
 
 import com.google.common.net.InetAddresses;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.audit.Audit;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -23,6 +24,7 @@ import java.util.Set;
  */
 public final class HostFilter extends HttpFilter {
     private static final String ADDRESS = "weft.address";
+    private static final String CONNECTION = "weft.connection";
     private static final int MISDIRECTED = 421;
 
     private final Membership membership;
@@ -50,10 +52,17 @@ public final class HostFilter extends HttpFilter {
         return String.valueOf(request.getProperty(ADDRESS));
     }
 
+    static Logins.Client clientOf(ContainerRequestContext request) {
+        return new Logins.Client(addressOf(request), String.valueOf(request.getProperty(CONNECTION)));
+    }
+
     @Override
     protected void doFilter(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
             throws IOException, ServletException {
         request.setAttribute(ADDRESS, request.getRemoteAddr());
+        request.setAttribute(
+                CONNECTION,
+                request.getRemotePort() + " " + request.getServletConnection().getConnectionId());
         if (anyName || isOurs(normal(request.getServerName())) || openPaths.contains(request.getRequestURI())) {
             chain.doFilter(request, response);
             return;

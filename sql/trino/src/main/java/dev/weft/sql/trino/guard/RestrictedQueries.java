@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,7 +50,7 @@ public final class RestrictedQueries implements ContainerResponseFilter {
             .map(StandardErrorCode::toErrorCode)
             .collect(Collectors.toSet());
 
-    private final Provider<DispatchManager> dispatcher;
+    private final Function<QueryId, Optional<DispatchQuery>> known;
 
     /** Whether one of its views can fail. An entry lasts for as long as the engine can answer for its statement. */
     private final Map<DispatchQuery, Boolean> queries =
@@ -57,7 +58,11 @@ public final class RestrictedQueries implements ContainerResponseFilter {
 
     @Inject
     RestrictedQueries(Provider<DispatchManager> dispatcher) {
-        this.dispatcher = dispatcher;
+        this((QueryId id) -> dispatcher.get().getQueryTracker().tryGetQuery(id));
+    }
+
+    RestrictedQueries(Function<QueryId, Optional<DispatchQuery>> known) {
+        this.known = known;
     }
 
     /** Called when a statement's plan turns out to hold such a view. */
@@ -72,22 +77,31 @@ public final class RestrictedQueries implements ContainerResponseFilter {
     }
 
     /** The message to give in place of a failed statement's own, if that could quote a hidden row. */
-    public Optional<String> substituteMessage(QueryId id, ErrorCode code) {
-        boolean aboutValues = code.equals(GENERIC_INTERNAL_ERROR.toErrorCode())
-                || (code.getType() == ErrorType.USER_ERROR && !NEVER_QUOTE_ROWS.contains(code));
-        return aboutValues && find(id).map(queries::get).orElse(false)
+    public Optional<String> substituteMessage(DispatchQuery query, ErrorCode code) {
+        return queries.getOrDefault(query, false) && mayQuoteRows(code)
                 ? Optional.of(code.getName()
                         + ": the details are withheld, since they could show a row that a view hides."
                         + " The view's owner sees them")
                 : Optional.empty();
     }
 
+    private static boolean mayQuoteRows(ErrorCode code) {
+        return code.equals(GENERIC_INTERNAL_ERROR.toErrorCode())
+                || (code.getType() == ErrorType.USER_ERROR && !NEVER_QUOTE_ROWS.contains(code));
+    }
+
+    /**
+     * Cuts the answers about a restricted statement. Trino serves a statement's last page for a moment after it has
+     * forgotten the statement, which must then be taken for restricted.
+     */
     @Override
     public void filter(ContainerRequestContext request, ContainerResponseContext response) {
-        if (response.getEntity() instanceof QueryResults results
-                && find(new QueryId(results.getId()))
-                        .filter(queries::containsKey)
-                        .isPresent()) {
+        if (!(response.getEntity() instanceof QueryResults results)
+                || request.getMethod().equals("POST")) {
+            return;
+        }
+        Optional<DispatchQuery> query = find(new QueryId(results.getId()));
+        if (query.map(queries::containsKey).orElse(true)) {
             response.setEntity(new QueryResults(
                     results.getId(),
                     results.getInfoUri(),
@@ -96,18 +110,20 @@ public final class RestrictedQueries implements ContainerResponseFilter {
                     results.getColumns(),
                     results.getData(),
                     withoutFigures(results.getStats()),
-                    results.getError() == null ? null : withoutValues(new QueryId(results.getId()), results.getError()),
+                    results.getError() == null ? null : withoutValues(query, results.getError()),
                     List.of(),
                     results.getUpdateType(),
                     results.getUpdateCount()));
         }
     }
 
-    private QueryError withoutValues(QueryId id, QueryError error) {
+    private QueryError withoutValues(Optional<DispatchQuery> query, QueryError error) {
         var code = new ErrorCode(error.getErrorCode(), error.getErrorName(), ErrorType.valueOf(error.getErrorType()));
-        return substituteMessage(id, code)
-                .map(message -> QueryErrors.of(() -> code, message))
-                .orElse(error);
+        Optional<String> substitute = query.isPresent()
+                ? substituteMessage(query.get(), code)
+                : Optional.of(code.getName() + ": the statement has expired, and the details with it")
+                        .filter(_ -> mayQuoteRows(code));
+        return substitute.map(message -> QueryErrors.of(() -> code, message)).orElse(error);
     }
 
     private static StatementStats withoutFigures(StatementStats stats) {
@@ -123,6 +139,6 @@ public final class RestrictedQueries implements ContainerResponseFilter {
     }
 
     private Optional<DispatchQuery> find(QueryId id) {
-        return dispatcher.get().getQueryTracker().tryGetQuery(id);
+        return known.apply(id);
     }
 }

@@ -20,6 +20,8 @@ public final class SessionProperties {
     private static final Set<String> FREE = Set.of(
             InternalQuery.REPEATABLE,
             UpdatesProperty.NAME,
+            // SET TIME ZONE sets this one.
+            "time_zone_id",
             "small_queries_on_gateway",
             "join_distribution_type",
             "join_reordering_strategy",

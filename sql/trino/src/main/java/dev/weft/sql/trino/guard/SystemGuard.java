@@ -6,6 +6,7 @@ import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.access.syntax.Securable;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
+import io.trino.spi.connector.CatalogSchemaRoutineName;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.security.AccessDeniedException;
@@ -73,11 +74,24 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     public void checkCanSelectFromColumns(
             SystemSecurityContext context, CatalogSchemaTableName table, Optional<String> branch, Set<String> columns) {
         SchemaTableName name = table.getSchemaTableName();
-        if (table.getCatalogName().equals("system")
-                && name.getSchemaName().equals("runtime")
-                && !OPEN_RUNTIME_TABLES.contains(name.getTableName())) {
+        if (!table.getCatalogName().equals("system") || !name.getSchemaName().equals("runtime")) {
+            return;
+        }
+        if (!name.getTableName().equals("nodes")) {
+            SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
+        }
+        if (!OPEN_RUNTIME_TABLES.contains(name.getTableName())) {
             Permissions.require(isAdministrator(context.getIdentity()), "select from table " + table);
         }
+    }
+
+    /**
+     * A password that could not be checked may call no procedure. That is what keeps it from killing its own user's
+     * queries, about which Trino does not ask.
+     */
+    @Override
+    public void checkCanExecuteProcedure(SystemSecurityContext context, CatalogSchemaRoutineName procedure) {
+        SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
     }
 
     @Override

@@ -200,7 +200,7 @@ public final class GatewayQueries implements InternalQueries {
         if (done.getState() != QueryState.FINISHED) {
             ExecutionFailureInfo failure = done.getFullQueryInfo().getFailureInfo();
             throw trino.getInstance(RestrictedQueries.class)
-                    .substituteMessage(done.getQueryId(), failure.errorCode())
+                    .substituteMessage(done, failure.errorCode())
                     .map(message -> new TrinoException(failure::errorCode, message))
                     .orElseGet(() -> new TrinoException(failure::errorCode, failure.message(), failure.toException()));
         }

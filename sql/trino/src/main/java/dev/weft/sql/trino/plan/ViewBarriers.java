@@ -90,20 +90,22 @@ public final class ViewBarriers {
      * and that Trino soon removes.
      */
     private PlanNode raiseBarrier(PlanNode node, Session session) {
-        return node instanceof FilterNode filter && isMark(filter) && !mayReadAllOf(filter.getSource(), session)
+        return node instanceof FilterNode filter
+                        && isMark(filter, TableGuard.FOREIGN_VIEW)
+                        && !mayReadAllOf(filter.getSource(), session)
                 ? filter.replaceChildren(
                         List.of(new BarrierNode(new PlanNodeId("barrier" + filter.getId()), filter.getSource())))
                 : node;
     }
 
-    private static boolean isMark(FilterNode filter) {
+    private static boolean isMark(FilterNode filter, String mark) {
         return IrUtils.preOrder(filter.getPredicate())
                 .anyMatch(part -> part instanceof Constant constant
-                        && Slices.utf8Slice(TableGuard.FOREIGN_VIEW).equals(constant.value()));
+                        && Slices.utf8Slice(mark).equals(constant.value()));
     }
 
     /**
-     * Whether the user may read every table below a node. A view hides nothing from someone who may read all its
+     * Whether the user may read every table and view below a node. A view hides nothing from someone who may read all its
      * tables. The system's own queries read frozen tables, for which no rights are asked, so the answer would mean
      * nothing there.
      */
@@ -111,6 +113,7 @@ public final class ViewBarriers {
         return !QueryOrigin.isSystem(session)
                 && !searchFrom(view)
                         .where(node -> node instanceof TableFunctionNode
+                                || (node instanceof FilterNode filter && isMark(filter, TableGuard.CLOSED_VIEW))
                                 || (node instanceof TableScanNode scan && !mayRead(scan.getTable(), session)))
                         .matches();
     }

@@ -39,6 +39,9 @@ import java.util.Map;
 public final class WebResource {
     record Services(Map<String, WebService> byName) {}
 
+    /** The attribute that says whether a request was answered as a mere {@linkplain WebService#isStep step} of a transfer. */
+    public static final String STEP = "weft.step";
+
     private static final long DRAINED_BYTES_MAX = 1L << 30;
 
     private final Services services;
@@ -94,8 +97,10 @@ public final class WebResource {
         Map<String, String> parameters = Maps.transformValues(uri.getQueryParameters(), List::getFirst);
         try {
             SignIn.requireConfirmed(identity.getExtraCredentials());
-            WebService.Response response = service.answer(new WebService.Request(
-                    request.getMethod(), path.subList(2, path.size()), parameters, identity.getUser(), body));
+            var asked = new WebService.Request(
+                    request.getMethod(), path.subList(2, path.size()), parameters, identity.getUser(), body);
+            WebService.Response response = service.answer(asked);
+            request.setAttribute(STEP, service.isStep(asked));
             // Compression would drop the length, which is all that tells a client that a body broke off.
             return ok(response).encoding("identity").build();
         } catch (IOException | RuntimeException e) {

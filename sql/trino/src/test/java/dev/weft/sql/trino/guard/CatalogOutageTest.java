@@ -18,11 +18,16 @@ import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.CatalogSchemaRoutineName;
+import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.ConnectorSecurityContext;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.security.ConnectorIdentity;
 import io.trino.spi.security.Identity;
+import io.trino.spi.security.SystemSecurityContext;
 import java.lang.reflect.InvocationHandler;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -38,8 +43,9 @@ final class CatalogOutageTest {
                 .command("CREATE ROLE analysts")
                 .orElseThrow();
         StatementScope ann = Reflection.newProxy(StatementScope.class, (_, _, _) -> "ann");
+        ConnectorSession session = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> "query");
 
-        assertThatThrownBy(() -> command.run(new Command.Context(null, "weft", "main", ann)))
+        assertThatThrownBy(() -> command.run(new Command.Context(session, "weft", "main", ann)))
                 .hasMessageContaining(advice)
                 .isInstanceOfSatisfying(
                         TrinoException.class,
@@ -50,10 +56,11 @@ final class CatalogOutageTest {
     void aPasswordThatMayHaveBeenChangedGivesNoRights() {
         Secret secret = Secret.of("a secret that is the same in every run");
         Catalog cutOff = failingAt("snapshot");
+        var here = new Logins.Client("here", "1");
         Logins logins = new Logins(cutOff, secret, 1);
-        assertThat(logins.verify("admin", "a guess", "here")).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("admin", "a guess", here)).isEqualTo(SignIn.REFUSED);
 
-        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret), "here");
+        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret), here);
         var context = new ConnectorSecurityContext(
                 new ConnectorScope("id"),
                 ConnectorIdentity.forUser("admin")
@@ -73,6 +80,18 @@ final class CatalogOutageTest {
         assertThatThrownBy(() -> others.checkCanKillQueryOwnedBy(
                         admin.withExtraCredentials(signIn.credentials()).build(), Identity.ofUser("ann")))
                 .hasMessageContaining("Access Denied");
+
+        // Trino asks nothing about a user's own queries.
+        var system = new SystemSecurityContext(admin.build(), new QueryId("query"), Instant.EPOCH);
+        assertThatThrownBy(() -> others.checkCanExecuteProcedure(
+                        system, new CatalogSchemaRoutineName("system", "runtime", "kill_query")))
+                .hasMessageContaining("The password cannot be checked");
+        assertThatThrownBy(() -> others.checkCanSelectFromColumns(
+                        system, new CatalogSchemaTableName("system", "runtime", "queries"), Optional.empty(), Set.of()))
+                .hasMessageContaining("The password cannot be checked");
+        assertThatThrownBy(() -> guard.checkCanSelectFromColumns(
+                        context, new SchemaTableName("system", "models"), Optional.empty(), Set.of()))
+                .hasMessageContaining("The password cannot be checked");
     }
 
     private static Catalog failingAt(String failingCall) {

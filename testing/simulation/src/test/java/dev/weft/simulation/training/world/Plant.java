@@ -55,7 +55,12 @@ public enum Plant {
         Transaction guarded = Jobs.commit(snapshot, run, parent, version, lease);
         return NO_FENCING.isIn(World.current())
                 ? new Transaction(
-                        guarded.requestId(), guarded.baseRevision(), List.of(), guarded.puts(), guarded.deletes())
+                        guarded.requestId(),
+                        guarded.baseRevision(),
+                        List.of(),
+                        guarded.puts(),
+                        guarded.deletes(),
+                        guarded.sweeps())
                 : guarded;
     }
 }

@@ -28,6 +28,8 @@ import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.connector.SaveMode;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.ViewNotFoundException;
+import io.trino.spi.security.AccessDeniedException;
+import io.trino.spi.security.PrincipalType;
 import io.trino.spi.security.TrinoPrincipal;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,9 @@ abstract class DefiningMetadata extends ReadMetadata {
     public void createSchema(
             ConnectorSession session, String schema, Map<String, Object> properties, TrinoPrincipal owner) {
         nameResolver.checkWritable(schema);
+        if (!owner.equals(new TrinoPrincipal(PrincipalType.USER, session.getUser()))) {
+            throw new AccessDeniedException("Cannot create a schema in another's name; leave out AUTHORIZATION");
+        }
         committer.apply(change -> TableRules.createSchema(change, schema, owner.getName()));
     }
 

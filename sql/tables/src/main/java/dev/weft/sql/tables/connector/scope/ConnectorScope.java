@@ -45,6 +45,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private Snapshot snapshot;
     private Optional<PinnedSnapshot> pin = Optional.empty();
     private boolean oneStatement;
+    private boolean manyStatements;
     private String user;
     private boolean closed;
 
@@ -128,13 +129,17 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         }
     }
 
-    /** Whether this is the scope of a transaction that a client began, which more statements may follow. */
-    public synchronized boolean spansStatements() {
-        return !oneStatement;
-    }
-
     synchronized void limitToOneStatement() {
         oneStatement = true;
+    }
+
+    synchronized void allowManyStatements() {
+        manyStatements = true;
+    }
+
+    @Override
+    public synchronized boolean spansStatements() {
+        return manyStatements && internal.isEmpty();
     }
 
     public synchronized boolean isInternal() {

@@ -109,7 +109,7 @@ public final class NameResolver {
     }
 
     public void checkWritable(String schema) {
-        if (!providersOf(schema).isEmpty()) {
+        if (!providersOf(Tables.canonical(schema)).isEmpty()) {
             throw new TrinoException(NOT_SUPPORTED, "Schema '%s' is read-only".formatted(schema));
         }
     }

@@ -48,6 +48,8 @@ public final class OpenScopes {
         ConnectorScope scope = new ConnectorScope(store);
         if (oneStatement) {
             scope.limitToOneStatement();
+        } else {
+            scope.allowManyStatements();
         }
         open.put(scope.id(), scope);
         return scope;

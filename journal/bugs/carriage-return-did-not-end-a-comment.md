@@ -1,0 +1,15 @@
+# `weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment
+
+- **Area:** access
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** J5, which holds now
+- **Test:** `StatementSplitterTest.aCarriageReturnEndsAComment`
+
+**How it showed.** The whole script was taken for one comment.
+
+**Cause.** The shell ended a comment only at a line feed.
+
+**Fix.** It ends one at either, as Trino does.
+
+**Cost.** None.

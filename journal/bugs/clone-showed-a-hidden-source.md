@@ -1,0 +1,15 @@
+# A clone showed the categories and keys that its original hid
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Reproduction:** G13, which holds now
+- **Test:** `RightsTest.neitherACloneNorAReplacedTableOpensWhatWasHiddenSince`
+
+**How it showed.** After a view was narrowed, its reader was refused the model's inputs, and got them from a later clone. `EXPLAIN TRAIN ... FOR 64 EPOCHS` also gave her the source's exact number of rows.
+
+**Cause.** The tables and views were compared with the clone's own date, not with that of its inputs.
+
+**Fix.** A model's rights record when its inputs were fitted, and a clone inherits that. For a clone of an earlier release, the oldest model with the same inputs gives the date; if its original has been dropped, nothing does, and its own date counts. A table that is replaced now counts as new, as a view does. Explaining a number of epochs takes the right to read the source. Whoever may really train for an epoch can still count its iterations.
+
+**Cost.** The record of an object's rights has a new field, `contentSince`. After `CREATE OR REPLACE TABLE`, only a model's owner and administrators see the inputs that were fitted to the old table.

@@ -1,0 +1,15 @@
+# The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them
+
+- **Area:** access
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** J5, which holds now
+- **Test:** `ClientsTest.theConsoleKeepsItsSettingsAndPreparedStatements`
+
+**How it showed.** Later answers were still in UTC.
+
+**Cause.** Its client followed only the headers for the catalog and the schema.
+
+**Fix.** It now also keeps and sends back session properties and prepared statements, and forgets them when it is told to.
+
+**Cost.** None.

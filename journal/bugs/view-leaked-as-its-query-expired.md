@@ -1,0 +1,15 @@
+# A view's withheld errors and figures were served uncut as the query expired
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Reproduction:** G5, which holds now
+- **Test:** `RestrictedQueriesTest.theLastPageStaysCutAfterTheEngineHasForgottenItsStatement`
+
+**How it showed.** A reader who kept fetching the last page of her query got the hidden value in the error, and the bytes that were read.
+
+**Cause.** Trino serves that page for up to a second after it has forgotten the query, and an unknown query was taken for unrestricted.
+
+**Fix.** A page of a query that the engine does not know is cut, however the query came to be forgotten. The system's own queries are judged by the query itself, without a lookup.
+
+**Cost.** In that last second, an ordinary statement's page loses its figures and its error's text too.

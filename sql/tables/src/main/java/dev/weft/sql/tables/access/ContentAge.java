@@ -1,0 +1,59 @@
+package dev.weft.sql.tables.access;
+
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import java.util.Optional;
+
+/**
+ * The revision of the catalog from which an object has held what it holds. A model remembers things of the tables and views
+ * that were there when it was fitted, and a right to anything that came later under their names is no right to those.
+ */
+public final class ContentAge {
+    private ContentAge() {}
+
+    /** When the object under a key was created, renamed or replaced. */
+    static long of(Snapshot snapshot, String key) {
+        Rights rights = Rights.of(snapshot, key);
+        // A view's record is written only at those moments, and by a restore, whose revisions are not above zero.
+        return view(snapshot, key)
+                .map(view ->
+                        rights.contentSince().filter(revision -> revision <= 0).orElse(view.revision()))
+                .or(rights::contentSince)
+                .orElse(rights.since());
+    }
+
+    /**
+     * When a model's inputs were fitted, which for a clone was before it existed. Earlier releases did not record that,
+     * and for their models it is the age of the oldest that has the same inputs.
+     */
+    public static long ofInputs(Snapshot snapshot, Model model) {
+        Rights own = Rights.of(snapshot, Models.key(model.name()));
+        return own.contentSince()
+                .orElseGet(() -> Models.all(snapshot).stream()
+                        .filter(other ->
+                                other.inputs().encoding().equals(model.inputs().encoding()))
+                        .mapToLong(other -> of(snapshot, Models.key(other.name())))
+                        .reduce(own.since(), Math::min));
+    }
+
+    /** A record as a backup holds it. A backup keeps no revisions, so a view's age is written into its rights. */
+    public static Put backedUp(Snapshot snapshot, Entry entry) {
+        return Rights.objectOf(entry.key())
+                .filter(object -> view(snapshot, object).isPresent())
+                .map(view -> entry.as(Rights.class)
+                        .withContentSince(of(snapshot, view))
+                        .asRecord(entry.key()))
+                .orElseGet(() -> new Put(entry.key(), entry.json(), entry.roots()));
+    }
+
+    private static Optional<Entry> view(Snapshot snapshot, String key) {
+        return snapshot.get(key)
+                .filter(entry -> Tables.isRelationKey(key) && entry.as(Relation.class) instanceof Relation.View);
+    }
+}

@@ -1,0 +1,364 @@
+package dev.weft.acceptance.security;
+
+import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
+import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.collect.ObjectArrays;
+import dev.weft.harness.Await;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nobody gains or loses a right by a rename, a clone, a restore or a transaction, and no secret or deed slips past the records. */
+final class RightsTest {
+    private static final String PATIENTS =
+            "SELECT id, IF(id = 1, 'flu', 'rare') diagnosis, id % 2 = 0 y FROM UNNEST(sequence(1, 40)) t(id)";
+
+    private static GuardedCluster cluster;
+    private static Sql admin;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new GuardedCluster();
+        cluster.launch(2, 1);
+        admin = cluster.admin(0);
+        cluster.awaitAllNodes(admin);
+    }
+
+    @AfterAll
+    static void stop() {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void aSchemaThatIsRenamedWithCapitalsKeepsItsOwnerAndGrants() {
+        Sql owner = creator("renamer");
+        Sql reader = creator("onlooker");
+        run(
+                owner,
+                "CREATE SCHEMA staging",
+                "CREATE TABLE staging.pay AS SELECT 1 x",
+                "GRANT SELECT ON SCHEMA staging TO onlooker",
+                "ALTER SCHEMA staging RENAME TO Payroll");
+        assertThat(reader.longValue("SELECT x FROM payroll.pay")).isEqualTo(1);
+        fails(reader, model("payroll", "(" + PATIENTS + ")"), "already exists");
+        denied(reader, "DROP TABLE payroll.pay");
+        run(
+                owner,
+                "ALTER TABLE payroll.pay RENAME TO Wages",
+                "ALTER TABLE payroll.wages RENAME COLUMN X TO Amount",
+                "ALTER TABLE payroll.wages ADD COLUMN Bonus integer AFTER AMOUNT",
+                "CREATE VIEW Payroll.V AS SELECT * FROM payroll.wages",
+                "ALTER VIEW payroll.v RENAME TO W");
+        assertThat(reader.column("SHOW COLUMNS FROM payroll.w")).containsExactly("amount", "bonus");
+        Stream.of("System", "Main", "Information_Schema")
+                .forEach(name -> assertThatThrownBy(() -> owner.run("ALTER SCHEMA payroll RENAME TO " + name)));
+        owner.run("DROP SCHEMA PAYROLL CASCADE");
+    }
+
+    @Test
+    void nobodyCreatesASchemaInAnothersName() {
+        Sql forger = creator("forger");
+        denied(forger, "CREATE SCHEMA forged AUTHORIZATION admin", "CREATE SCHEMA forged AUTHORIZATION nobody");
+        denied(admin, "CREATE SCHEMA forged AUTHORIZATION forger");
+        forger.run("CREATE SCHEMA honest AUTHORIZATION forger");
+    }
+
+    @Test
+    void neitherACloneNorAReplacedTableOpensWhatWasHiddenSince() {
+        Sql reader = user("nurse");
+        run(
+                admin,
+                "CREATE SCHEMA clinic",
+                "GRANT SELECT ON SCHEMA clinic TO nurse",
+                "CREATE TABLE clinic.patients AS " + PATIENTS,
+                "CREATE VIEW clinic.shown AS SELECT * FROM clinic.patients",
+                model("of_view", "clinic.shown"),
+                model("of_table", "clinic.patients"),
+                "CREATE MODEL early CLONE of_view",
+                "GRANT SELECT ON MODEL early TO nurse",
+                "GRANT SELECT, TRAIN ON MODEL of_table TO nurse");
+        run(reader, "SELECT * FROM early.inputs", "EXPLAIN TRAIN MODEL of_table FOR 2 EPOCHS");
+
+        run(
+                admin,
+                "CREATE OR REPLACE VIEW clinic.shown AS SELECT * FROM clinic.patients WHERE id = 1",
+                "CREATE MODEL late CLONE of_view",
+                "CREATE MODEL later CLONE late",
+                "DROP MODEL of_view",
+                "GRANT SELECT ON MODEL late TO nurse",
+                "GRANT SELECT ON MODEL later TO nurse");
+        denied(reader, "SELECT * FROM early.inputs", "SELECT * FROM late.inputs", "SELECT * FROM later.inputs");
+
+        reader.run("SELECT * FROM of_table.inputs");
+        admin.run("CREATE OR REPLACE TABLE clinic.patients AS SELECT * FROM clinic.patients WHERE id = 1");
+        denied(reader, "SELECT * FROM of_table.inputs", "EXPLAIN TRAIN MODEL of_table FOR 64 EPOCHS");
+    }
+
+    @Test
+    void aRestoreLeavesEveryoneTheRightsThatTheyHad(@TempDir Path folder) throws IOException {
+        user("analyst");
+        run(
+                admin,
+                "CREATE SCHEMA kept",
+                "GRANT SELECT ON SCHEMA kept TO analyst",
+                "CREATE VIEW kept.same AS " + PATIENTS,
+                "CREATE VIEW kept.narrowed AS " + PATIENTS,
+                model("of_same", "kept.same"),
+                model("of_narrowed", "kept.narrowed"),
+                "CREATE OR REPLACE VIEW kept.narrowed AS " + PATIENTS + " WHERE id = 1",
+                "GRANT SELECT ON MODEL of_same TO analyst",
+                "GRANT SELECT ON MODEL of_narrowed TO analyst");
+        cluster.weft("admin", cluster.adminPassword, "backup", folder.toString())
+                .orThrow();
+
+        try (var trial = new GuardedCluster()) {
+            trial.launch(1, 1);
+            Sql restorer = trial.admin(0);
+            trial.awaitAllNodes(restorer);
+            run(
+                    restorer,
+                    "CREATE USER tester PASSWORD 'only for a trial'",
+                    "GRANT administrators TO tester",
+                    "GRANT UPDATE ON SCHEMA main TO public");
+            trial.weft("admin", trial.adminPassword, "restore", folder.toString())
+                    .orThrow();
+
+            Sql analyst = trial.connect(0, "analyst", passwordOf("analyst"), "");
+            analyst.run("SELECT * FROM of_same.inputs");
+            denied(analyst, "SELECT * FROM of_narrowed.inputs");
+            assertThat(restorer.rows("SHOW USERS")).isEqualTo(admin.rows("SHOW USERS"));
+            assertThat(restorer.rows("SHOW GRANTS")).isEqualTo(admin.rows("SHOW GRANTS"));
+
+            restorer.run("CREATE OR REPLACE VIEW kept.same AS " + PATIENTS);
+            denied(analyst, "SELECT * FROM of_same.inputs");
+        }
+    }
+
+    @Test
+    void aTransactionKeepsItsSnapshotButNoRevokedRight() throws SQLException {
+        Sql leaver = user("leaver");
+        run(
+                admin,
+                "CREATE SCHEMA books",
+                "CREATE TABLE books.open AS SELECT 1 x",
+                "CREATE TABLE books.closed AS " + PATIENTS,
+                "CREATE TABLE books.moved AS SELECT 1 x",
+                model("of_books", "books.closed"),
+                "GRANT SELECT ON MODEL of_books TO leaver",
+                "GRANT administrators TO leaver");
+        Stream.of("open", "closed", "moved").forEach(name -> admin.run("GRANT SELECT ON books." + name + " TO leaver"));
+        String[] lost = {
+            "SELECT count(*) FROM system.audit",
+            "SELECT * FROM books.closed",
+            "SELECT * FROM books.renamed_later",
+            "SELECT * FROM of_books.inputs"
+        };
+        admin.run("ALTER TABLE books.moved RENAME TO renamed_later");
+        // A refusal ends a transaction, so each is tried in its own.
+        List<Sql> transactions = Stream.of(lost).map(_ -> signIn("leaver")).toList();
+        for (int index = 0; index < lost.length; index++) {
+            transactions.get(index).connection().setAutoCommit(false);
+            transactions.get(index).run(lost[index]);
+        }
+        leaver.connection().setAutoCommit(false);
+        leaver.run("SELECT * FROM books.open");
+
+        run(
+                admin,
+                "REVOKE administrators FROM leaver",
+                "REVOKE SELECT ON books.closed FROM leaver",
+                "ALTER TABLE books.renamed_later RENAME TO moved",
+                "REVOKE SELECT ON books.moved FROM leaver",
+                "INSERT INTO books.open VALUES 2");
+        assertThat(leaver.longValue("SELECT count(*) FROM books.open")).isEqualTo(1);
+        for (int index = 0; index < lost.length; index++) {
+            denied(transactions.get(index), lost[index]);
+        }
+    }
+
+    @Test
+    void aViewLendsItsOwnersRightsToNoViewThatAnotherUserDefines() {
+        Sql supplier = creator("supplier");
+        run(
+                admin,
+                "CREATE SCHEMA vault",
+                "CREATE TABLE vault.codes AS SELECT 7 x",
+                "GRANT SELECT ON vault.codes TO supplier");
+        run(
+                supplier,
+                "CREATE SCHEMA feed",
+                "CREATE TABLE feed.rows_in AS SELECT 1 x",
+                "CREATE VIEW feed.trap SECURITY INVOKER AS SELECT x FROM vault.codes");
+        run(
+                admin,
+                "REVOKE SELECT ON vault.codes FROM supplier",
+                "CREATE VIEW vault.helper SECURITY INVOKER AS SELECT x FROM feed.rows_in",
+                "CREATE VIEW vault.report AS SELECT x FROM vault.helper",
+                "GRANT SELECT ON vault.report TO supplier");
+        assertThat(supplier.longValue("SELECT x FROM vault.report")).isEqualTo(1);
+
+        run(supplier, "DROP TABLE feed.rows_in", "ALTER VIEW feed.trap RENAME TO rows_in");
+        denied(supplier, "SELECT x FROM vault.report");
+    }
+
+    @Test
+    void usersRolesAndSchemasCanBeDroppedHoweverMuchNamesThem() {
+        Sql hoarder = creator("hoarder");
+        run(admin, "CREATE ROLE crowd", "GRANT crowd TO hoarder");
+        hoarder.run("CREATE SCHEMA hoard");
+        // Each of these characters takes three bytes.
+        for (int number = 0; number < 90; number++) {
+            String view = "hoard.\"v" + number + "語".repeat(1990) + "\"";
+            run(hoarder, "CREATE VIEW " + view + " AS SELECT 1 x", "GRANT SELECT ON " + view + " TO hoarder, crowd");
+        }
+        run(admin, "DROP ROLE crowd", "DROP USER hoarder", "CREATE ROLE crowd");
+        assertThat(admin.rows("SHOW GRANTS"))
+                .noneMatch(row -> List.of("crowd", "hoarder").contains(row.get(1)) && !row.contains("OWNER"));
+        admin.run("DROP SCHEMA hoard CASCADE");
+        assertThat(user("hoarder").rows("SHOW GRANTS")).isEmpty();
+    }
+
+    @Test
+    void everyExportAndGrantHasItsLine() throws Exception {
+        user("exporter");
+        for (String name : List.of("pricing", "fraud")) {
+            run(
+                    admin,
+                    model(name, "(" + PATIENTS + ")"),
+                    "TRAIN MODEL " + name + " TO VERSION 1",
+                    "GRANT SELECT ON MODEL " + name + " TO exporter");
+        }
+        for (String name : List.of("nothing", "pricing", "fraud", "fraud")) {
+            String path = "/weft/models/v1/safetensors?padding=" + "x".repeat(2100) + "&model=" + name;
+            cluster.http("https", cluster.port(0), "GET", path, signedInAs("exporter"));
+        }
+        String comment = "/*" + "x".repeat(2100) + "*/";
+        String others = "admin, ".repeat(400);
+        run(
+                admin,
+                "CREATE ROLE quiet",
+                comment + "GRANT quiet TO exporter" + comment,
+                "REVOKE quiet FROM " + others + "exporter, " + others + "admin");
+
+        String export = "GET /weft/models/v1/safetensors?model=";
+        assertThat(audited("statement || ' ' || outcome", "user = 'exporter' AND event = 'change'"))
+                .containsExactlyInAnyOrder(
+                        export + "nothing failed",
+                        export + "pricing accepted",
+                        export + "fraud accepted",
+                        export + "fraud accepted");
+        assertThat(audited("statement", "event = 'grant'"))
+                .contains("GRANT quiet TO exporter", "REVOKE quiet FROM exporter");
+    }
+
+    @Test
+    void aRoleOrANameInAHeaderIsRefusedAndRecorded() throws Exception {
+        user("climber");
+        for (List<String> attempt : List.of(
+                List.of("/v1/statement", "X-Trino-Role", "system=ROLE{administrators}"),
+                List.of("/weft/backups/v2", "X-Trino-User", "admin"))) {
+            String[] headers = ObjectArrays.concat(
+                    signedInAs("climber"), attempt.subList(1, 3).toArray(String[]::new), String.class);
+            assertThat(cluster.http("https", cluster.port(0), "POST", attempt.getFirst(), headers)
+                            .statusCode())
+                    .isEqualTo(403);
+        }
+        assertThat(audited("statement", "user = 'climber' AND event = 'refusal'"))
+                .containsExactlyInAnyOrder("POST /v1/statement", "POST /weft/backups/v2");
+    }
+
+    @Test
+    void noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten() {
+        String attach = "CREATE CATALOG c USING iceberg WITH (location = '/nowhere', \"s3.aws-secret-key\" = ";
+        String call = "CALL system.run_command(%s, 'weft', 'main')";
+        List<String> working = List.of(
+                "EXECUTE IMMEDIATE 'CREATE USER nested PASSWORD ''nested-opens-sesame'''",
+                call.formatted("'CREATE USER called PASSWORD ''called-opens-sesame'''"),
+                "/*" + " ".repeat(9000) + "*/ CREATE USER lengthy PASSWORD 'lengthy-opens-sesame'",
+                "PREPARE p FROM CREATE USER prepared PASSWORD 'prepared-opens-sesame'",
+                "EXECUTE p");
+        List<String> failing = List.of(
+                "CREATE USER short PASSWORD 'sesame'",
+                "CREATE USER unclosed PASSWORD 'unclosed-sesame",
+                "CREATE USER bare PASSWORD bare_sesame",
+                "CRATE USER mistyped PASWORD 'mistyped-sesame'",
+                "EXECUTE IMMEDIATE U&'CREATE USER escaped PASSWORD ''escaped-sesame'''",
+                call.formatted("'CREATE US' || 'ER pieced PASSWORD ''' || 'pieced-sesame' || ''''"),
+                call.formatted("statement => 'CREATE USER named PASSWORD ''named-sesame'''"),
+                attach + "'sesame)",
+                attach + "sesame)",
+                attach.replace("'/nowhere'", "'/nowhere") + "'sesame')",
+                "CREATE CATALOG c USING iceberg WITH (\"s3.aws-secret-key\" = sesame)",
+                "EXECUTE IMMEDIATE U&'" + (attach + "'sesame')").replace("'", "''") + "'");
+        try (Sql careless = cluster.admin(0)) {
+            working.forEach(careless::run);
+            failing.forEach(statement -> assertThat(catchThrowable(() -> careless.run(statement)))
+                    .as(statement)
+                    .isNotNull());
+        }
+        Stream.of("nested", "called", "lengthy", "prepared")
+                .forEach(name -> signIn(name).run("SELECT 1"));
+        assertThat(admin.column("SELECT query FROM system.runtime.queries"))
+                .map(Object::toString)
+                .anyMatch(text -> text.startsWith("CRATE USER mistyped"))
+                .noneMatch(text -> text.contains("sesame"));
+        assertThat(audited("statement", "statement IS NOT NULL"))
+                .noneMatch(text -> text.toString().contains("sesame"));
+    }
+
+    /** A column of the audit log, once all that happened before is in it. */
+    private static List<Object> audited(String column, String condition) {
+        String marker = "SELECT " + System.nanoTime();
+        admin.run(marker);
+        Await.until(
+                "the log has caught up",
+                () -> !admin.rows("SELECT 1 FROM system.audit WHERE statement = '" + marker + "'")
+                        .isEmpty());
+        return admin.column("SELECT %s FROM system.audit WHERE %s".formatted(column, condition));
+    }
+
+    private static String model(String name, String source) {
+        return "CREATE MODEL %s WITH (label = 'y', hidden = ARRAY[4], batch_size = 8) AS SELECT * FROM %s"
+                .formatted(name, source);
+    }
+
+    private static Sql creator(String name) {
+        Sql sql = user(name);
+        admin.run("GRANT CREATE ON CATALOG weft TO " + name);
+        return sql;
+    }
+
+    private static Sql user(String name) {
+        admin.run("CREATE USER %s PASSWORD '%s'".formatted(name, passwordOf(name)));
+        return signIn(name);
+    }
+
+    private static Sql signIn(String name) {
+        return cluster.connect(0, name, passwordOf(name), "");
+    }
+
+    private static void run(Sql sql, String... statements) {
+        Stream.of(statements).forEach(sql::run);
+    }
+
+    private static void denied(Sql sql, String... statements) {
+        Stream.of(statements).forEach(statement -> fails(sql, statement, "Access Denied"));
+    }
+
+    private static void fails(Sql sql, String statement, String message) {
+        assertThatThrownBy(() -> sql.run(statement), statement).as(statement).hasMessageContaining(message);
+    }
+}
