@@ -309,6 +309,7 @@ final class GuardedClusterTest {
         lena.execute("CREATE TABLE lake.main.u AS SELECT 1 x");
         denied(
                 lena,
+                "CREATE TABLE lake.main.v WITH (location = 'file://%s/v') AS SELECT 1 x".formatted(folder),
                 "DROP TABLE lake.main.t",
                 "DELETE FROM lake.main.t",
                 "CREATE OR REPLACE TABLE lake.main.t AS SELECT 1 x",

@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.ValueChecks;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.store.Store;
@@ -89,7 +90,14 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
         ParquetReader reader = blaming(file, group.open());
         return () -> blaming(file, () -> {
             SourcePage page = reader.nextPage();
-            return page == null ? null : page.getPage();
+            if (page == null) {
+                return null;
+            }
+            for (int channel = 0; channel < page.getChannelCount(); channel++) {
+                ColumnMetadata column = group.columns().get(channel);
+                ValueChecks.check(column.getName(), column.getType(), page.getBlock(channel));
+            }
+            return page.getPage();
         });
     }
 

@@ -105,7 +105,7 @@ public abstract class FolderMetastore implements HiveMetastore {
         return schema.equals(LakeFolder.SCHEMA) ? folder.tables() : Map.of();
     }
 
-    protected static TrinoException unsupported() {
+    public static TrinoException unsupported() {
         return new TrinoException(
                 StandardErrorCode.NOT_SUPPORTED, "A catalog that is attached by its location cannot do this");
     }

@@ -1,13 +1,10 @@
 package dev.weft.sql.lake.folder;
 
 import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
-import dev.weft.cluster.base.DurableFiles;
+import dev.weft.sql.io.load.TableFormats;
 import dev.weft.sql.spi.Overlay;
 import io.airlift.configuration.ConfigurationFactory;
 import io.opentelemetry.api.OpenTelemetry;
@@ -15,7 +12,6 @@ import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
-import io.trino.filesystem.local.LocalFileSystem;
 import io.trino.filesystem.s3.S3FileSystemConfig;
 import io.trino.filesystem.s3.S3FileSystemFactory;
 import io.trino.filesystem.s3.S3FileSystemStats;
@@ -32,24 +28,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** The folder of an attached catalog. Its file system reaches nothing outside the folder, whatever a table's metadata names. */
+/** The folder of an attached catalog. Its file system reaches nothing outside the folder, whatever a table's metadata or a link names. */
 public final class LakeFolder implements AutoCloseable {
     public static final String SCHEMA = "main";
 
     private static final ConnectorIdentity IDENTITY = ConnectorIdentity.ofUser("weft");
+
+    /** So many names in a folder called metadata are enough to tell whether Iceberg wrote it. */
+    private static final int METADATA_NAMES_MAX = 1000;
 
     /** Some work with files. */
     @FunctionalInterface
@@ -59,14 +59,15 @@ public final class LakeFolder implements AutoCloseable {
 
     private final Location root;
     private final Optional<S3FileSystemFactory> s3;
+    private final TrinoFileSystem all;
     private final TrinoFileSystem files;
 
     public LakeFolder(Map<String, String> properties) {
         StorageSettings.checkOnly(properties, StorageSettings.LOCATION, "s3.");
         root = StorageSettings.location(properties);
         s3 = isLocal() ? Optional.empty() : Optional.of(connect(StorageSettings.s3(properties)));
-        TrinoFileSystem all =
-                s3.map(factory -> factory.create(IDENTITY)).orElseGet(() -> new LocalFileSystem(Path.of("/")));
+        all = s3.map(factory -> factory.create(IDENTITY))
+                .orElseGet(() -> reach(() -> new SharedFileSystem(path(root))));
         files = Reflection.newProxy(
                 TrinoFileSystem.class,
                 (_, method, arguments) -> Overlay.call(
@@ -74,7 +75,9 @@ public final class LakeFolder implements AutoCloseable {
                         method,
                         arguments == null
                                 ? null
-                                : Stream.of(arguments).map(this::confined).toArray()));
+                                : Stream.of(arguments)
+                                        .map(this::confinedArgument)
+                                        .toArray()));
     }
 
     public Location root() {
@@ -106,10 +109,67 @@ public final class LakeFolder implements AutoCloseable {
     /** Where a table of this name is, or would be. */
     public Location locate(String table) {
         if (table.isEmpty() || table.contains("/") || isHidden(table)) {
-            throw new TrinoException(
-                    StandardErrorCode.NOT_SUPPORTED, "A table in a folder cannot be named '" + table + "'");
+            throw badName(table);
         }
         return tables().getOrDefault(table, root.appendPath(table));
+    }
+
+    /** Where a new table of this name goes. The connectors take a name with a dollar sign for one of their own system tables. */
+    public Location locateNew(String table) {
+        if (table.contains("$")) {
+            throw badName(table);
+        }
+        return locate(table);
+    }
+
+    /** The path from a folder to a place at or below it, or nothing if the place is elsewhere. */
+    public Optional<String> pathWithin(Location folder, Location place) {
+        String prefix = (folder.path() + "/").replaceFirst("/+$", "/").replaceFirst("^/", "");
+        String path = place.path() + "/";
+        // Other programs write the same place as s3a://, or as a path with no scheme at all.
+        boolean sameStore = place.host().equals(root.host())
+                && place.scheme().orElse("file").matches(isLocal() ? "file|local" : "s3[an]?");
+        return sameStore && path.startsWith(prefix) && !("/" + path).contains("/../")
+                ? Optional.of(path.substring(prefix.length()).replaceFirst("/+$", ""))
+                : Optional.empty();
+    }
+
+    /** Refuses a place outside the catalog's location. */
+    public Location confined(Location place) {
+        if (pathWithin(root, place).isEmpty()) {
+            throw new TrinoException(PERMISSION_DENIED, place + " is outside the catalog's location, " + root);
+        }
+        return place.scheme().isPresent() ? place : Location.of("file:///" + place.path());
+    }
+
+    /** The Iceberg, Delta or Hudi table in whose folder this one lies, or whose folder it is. It looks at names only. */
+    public Optional<Location> enclosingTable() {
+        return Stream.iterate(
+                        root, Objects::nonNull, folder -> folder.path().isEmpty() ? null : folder.parentDirectory())
+                .filter(this::holdsTableFormat)
+                .findFirst();
+    }
+
+    /** Removes the folders at and below a location that hold no file. S3 has none. */
+    public void deleteEmptyFolders(Location location) throws IOException {
+        if (all instanceof SharedFileSystem shared) {
+            shared.deleteEmptyFolders(confined(location));
+        }
+    }
+
+    public static FileIterator iterate(List<FileEntry> files) {
+        Iterator<FileEntry> rest = files.iterator();
+        return new FileIterator() {
+            @Override
+            public boolean hasNext() {
+                return rest.hasNext();
+            }
+
+            @Override
+            public FileEntry next() {
+                return rest.next();
+            }
+        };
     }
 
     /** Visits every file below a folder, with its path from there. */
@@ -141,11 +201,7 @@ public final class LakeFolder implements AutoCloseable {
      */
     public boolean publish(Location file, byte[] contents) throws IOException {
         try {
-            if (isLocal()) {
-                link(path((Location) confined(file)), contents);
-            } else {
-                files.newOutputFile(file).createExclusive(contents);
-            }
+            files.newOutputFile(file).createExclusive(contents);
             return true;
         } catch (FileAlreadyExistsException _) {
             // The S3 client repeats a request whose answer was lost, and then finds its own file.
@@ -192,31 +248,45 @@ public final class LakeFolder implements AutoCloseable {
         return root.scheme().orElseThrow().equals("file");
     }
 
-    /** Other programs write the same place as s3a://, or as a path with no scheme at all. */
-    private Object confined(Object argument) {
-        if (argument instanceof Collection<?> several) {
-            return several.stream().map(this::confined).toList();
-        }
-        if (!(argument instanceof Location location)) {
-            return argument;
-        }
-        boolean sameStore = location.host().equals(root.host())
-                && location.scheme().orElse("file").matches(isLocal() ? "file|local" : "s3[an]?");
-        String path = location.path() + "/";
-        if (!sameStore || !root.path().isEmpty() && !path.startsWith(root.path() + "/") || path.contains("/../")) {
-            throw new TrinoException(PERMISSION_DENIED, location + " is outside the catalog's location, " + root);
-        }
-        return location.scheme().isPresent() ? location : Location.of("file:///" + location.path());
+    private Object confinedArgument(Object argument) {
+        return switch (argument) {
+            case Collection<?> several ->
+                several.stream().map(this::confinedArgument).toList();
+            case Location place -> confined(place);
+            case null, default -> argument;
+        };
     }
 
-    private static void link(Path file, byte[] contents) throws IOException {
-        Path draft = Files.createDirectories(file.getParent()).resolve("." + UUID.randomUUID());
+    private boolean holdsTableFormat(Location folder) {
         try {
-            Files.createLink(file, Files.write(draft, contents, CREATE_NEW, WRITE, SYNC));
-            DurableFiles.sync(file.getParent());
-        } finally {
-            Files.deleteIfExists(draft);
+            if (isLocal()) {
+                return TableFormats.isTable(path(folder));
+            }
+            for (String log : TableFormats.LOG_FOLDERS) {
+                if (all.listFiles(folder.appendPath(log)).hasNext()) {
+                    return true;
+                }
+            }
+            Location metadata = folder.appendPath("metadata");
+            FileIterator found = all.listFiles(metadata);
+            for (int seen = 0; seen < METADATA_NAMES_MAX && found.hasNext(); seen++) {
+                if (pathWithin(metadata, found.next().location())
+                        .filter(name ->
+                                name.matches("[^/]*\\.metadata\\.json[^/]*|snap-[^/]*\\.avro|[^/]*-m\\d+\\.avro"))
+                        .isPresent()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException | UncheckedIOException _) {
+            // A key or a user may well be allowed nothing above the location.
+            return false;
         }
+    }
+
+    private static TrinoException badName(String table) {
+        return new TrinoException(
+                StandardErrorCode.NOT_SUPPORTED, "A table in a folder cannot be named '" + table + "'");
     }
 
     private static Path path(Location location) {

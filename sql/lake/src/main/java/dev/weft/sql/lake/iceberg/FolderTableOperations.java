@@ -2,6 +2,7 @@ package dev.weft.sql.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.inject.Inject;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.airlift.log.Logger;
@@ -17,18 +18,31 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.SnapshotChanges;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.exceptions.NotFoundException;
 
 /** Commits to an Iceberg table by creating its next numbered version, which only one of several writers can do. */
 final class FolderTableOperations extends AbstractMetastoreTableOperations {
+    private static final int LOOKUPS_AT_ONCE = 16;
+
     private final LakeFolder folder;
+    private final TableFolder home;
 
     record Provider(LakeFolder folder, ForwardingFileIoFactory io, EncryptionManagerFactory encryption)
             implements IcebergTableOperationsProvider {
@@ -44,19 +58,26 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                 Optional<String> owner,
                 Optional<String> location) {
             return new FolderTableOperations(
-                    this, (TrinoHiveCatalog) catalog, session, new SchemaTableName(schema, table), owner, location);
+                    this,
+                    TableFolder.of(folder, table),
+                    (TrinoHiveCatalog) catalog,
+                    session,
+                    new SchemaTableName(schema, table),
+                    owner,
+                    location);
         }
     }
 
     private FolderTableOperations(
             Provider parts,
+            TableFolder home,
             TrinoHiveCatalog catalog,
             ConnectorSession session,
             SchemaTableName name,
             Optional<String> owner,
             Optional<String> location) {
         super(
-                parts.io().create(parts.folder().files(), true),
+                parts.io().create(home.files(), true),
                 catalog.getMetastore(),
                 session,
                 name.getSchemaName(),
@@ -65,19 +86,101 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                 location,
                 parts.encryption());
         folder = parts.folder();
+        this.home = home;
         if (location.isPresent()
-                && !location.get().equals(folder.locate(name.getTableName()).toString())) {
+                && !folder.pathWithin(home.location(), Location.of(location.get()))
+                        .equals(Optional.of(""))) {
             throw new TrinoException(
                     StandardErrorCode.NOT_SUPPORTED,
                     "A table in this catalog is in the subfolder of its own name, and nowhere else");
         }
     }
 
+    /** A new table is made by its first version alone. Trino would go on to describe it to a metastore, which can fail. */
+    @Override
+    public void commit(TableMetadata base, TableMetadata metadata) {
+        if (base != null) {
+            super.commit(base, metadata);
+            return;
+        }
+        if (home.holdsTable()) {
+            throw new CommitFailedException("Another writer changed the table %s first", tableName);
+        }
+        checkCanCommit(null, metadata);
+        publish(metadata, 1);
+    }
+
+    /**
+     * A table that is dropped and made again repeats the names of its versions, so a name does not show that this is still the table
+     * that the statement began with. That is checked on both sides of the commit, since the table can be dropped at any moment.
+     */
     @Override
     protected void commitToExistingTable(TableMetadata base, TableMetadata metadata) {
-        IcebergMetastore.checkIsWritable(Location.of(currentMetadataLocation));
-        writeNewMetadata(metadata, version.orElseThrow() + 1);
-        metastore.invalidateTable(database, tableName);
+        List<Location> versions = home.writableVersions();
+        if (!isStillThere(base)) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "The table " + tableName + " was dropped while the statement ran. Nothing was changed");
+        }
+        if (!versions.getLast()
+                .fileName()
+                .equals(Location.of(currentMetadataLocation).fileName())) {
+            throw new CommitFailedException("Another writer changed the table %s first", tableName);
+        }
+        checkCanCommit(base, metadata);
+        Location published = publish(metadata, version.orElseThrow() + 1);
+        try {
+            if (!isStillThere(base)) {
+                if (Objects.equals(home.read(published).uuid(), metadata.uuid())) {
+                    folder.files().deleteFile(published);
+                }
+                throw new IOException("The table " + tableName + " was dropped during the commit");
+            }
+        } catch (IOException | RuntimeException e) {
+            // Any other exception would make Iceberg delete the files that the published version names.
+            throw new CommitStateUnknownException(e);
+        }
+    }
+
+    private boolean isStillThere(TableMetadata base) {
+        try {
+            return Objects.equals(
+                    home.read(Location.of(currentMetadataLocation)).uuid(), base.uuid());
+        } catch (NotFoundException _) {
+            return false;
+        }
+    }
+
+    /** A node that lacks the mount writes to its own disk, and a DROP TABLE deletes the files of a write that is under way. */
+    private void checkCanCommit(TableMetadata base, TableMetadata metadata) {
+        home.checkWritesHere(metadata);
+        var table = new BaseTable(new StaticTableOperations(metadata, io()), tableName);
+        Optional<String> missing = metadata.snapshots().stream()
+                .filter(snapshot -> base == null || base.snapshot(snapshot.snapshotId()) == null)
+                .map(snapshot ->
+                        SnapshotChanges.builderFor(table).snapshot(snapshot).build())
+                .flatMap(added -> Stream.<ContentFile<?>>concat(
+                        Streams.stream(added.addedDataFiles()), Streams.stream(added.addedDeleteFiles())))
+                .gather(Gatherers.mapConcurrent(
+                        LOOKUPS_AT_ONCE, file -> Optional.of(file.location()).filter(_ -> !isWhole(file))))
+                .flatMap(Optional::stream)
+                .findAny();
+        if (missing.isPresent()) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "The statement wrote " + missing.get()
+                            + ", which cannot be seen here; was the table dropped, or do not all nodes share that folder? Nothing was changed");
+        }
+    }
+
+    private boolean isWhole(ContentFile<?> file) {
+        return folder.reach(() -> {
+            try {
+                return folder.files().newInputFile(Location.of(file.location())).length() == file.fileSizeInBytes();
+            } catch (FileNotFoundException _) {
+                return false;
+            }
+        });
     }
 
     @Override
@@ -85,16 +188,14 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         throw new TrinoException(StandardErrorCode.NOT_SUPPORTED, "A folder cannot hold materialized views");
     }
 
-    @Override
-    protected String writeNewMetadata(TableMetadata metadata, int newVersion) {
+    private Location publish(TableMetadata metadata, int number) {
         // If old versions were deleted, a slow writer could create one of them again and believe that it had committed.
         if (metadata.propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
             metadata = TableMetadata.buildFrom(metadata)
                     .setProperties(Map.of(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "false"))
                     .build();
         }
-        int number = Math.max(1, newVersion);
-        Location versions = folder.locate(tableName).appendPath("metadata");
+        Location versions = home.metadata();
         Location file = versions.appendPath("v" + number + ".metadata.json");
         try {
             if (!folder.publish(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8))) {
@@ -103,14 +204,15 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         } catch (IOException e) {
             throw new CommitStateUnknownException(e);
         }
+        metastore.invalidateTable(database, tableName);
         try {
             folder.files()
                     .newOutputFile(versions.appendPath("version-hint.text"))
                     .createOrOverwrite(String.valueOf(number).getBytes(UTF_8));
-        } catch (IOException e) {
+        } catch (IOException | TrinoException e) {
             Logger.get(FolderTableOperations.class)
                     .warn("Committed %s, but could not update the hint for other readers", file);
         }
-        return file.toString();
+        return file;
     }
 }

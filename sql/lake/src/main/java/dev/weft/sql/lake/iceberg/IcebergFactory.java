@@ -3,18 +3,21 @@ package dev.weft.sql.lake.iceberg;
 import static com.google.inject.multibindings.MapBinder.newMapBinder;
 import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 
+import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
 import com.google.inject.util.Modules;
+import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.StorageSettings;
 import dev.weft.sql.spi.Overlay;
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
 import io.trino.metastore.HiveMetastoreFactory;
 import io.trino.metastore.RawHiveMetastoreFactory;
 import io.trino.plugin.iceberg.IcebergConnectorFactory;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
-import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
@@ -27,6 +30,8 @@ import io.trino.spi.connector.ConnectorFactory;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.TableProcedureMetadata;
+import io.trino.spi.procedure.Procedure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -69,6 +74,7 @@ public final class IcebergFactory implements ConnectorFactory {
     }
 
     private static Module storage(LakeFolder folder) {
+        TrinoFileSystem files = withoutOthersFiles(folder);
         return binder -> {
             binder.bind(LakeFolder.class).toInstance(folder);
             binder.bind(HiveMetastoreFactory.class)
@@ -82,42 +88,44 @@ public final class IcebergFactory implements ConnectorFactory {
                     .asEagerSingleton();
             newOptionalBinder(binder, IcebergFileSystemFactory.class)
                     .setBinding()
-                    .toInstance((_, _) -> folder.files());
+                    .toInstance((_, _) -> files);
             for (String scheme : List.of("file", "local", "s3", "s3a", "s3n")) {
                 newMapBinder(binder, String.class, TrinoFileSystemFactory.class)
                         .addBinding(scheme)
-                        .toInstance(_ -> folder.files());
+                        .toInstance(_ -> files);
             }
         };
     }
 
+    /** The connector lists a table's folder in order to delete the files that no version names, so it is shown only Iceberg's own. */
+    private static TrinoFileSystem withoutOthersFiles(LakeFolder folder) {
+        return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> switch (method.getName()) {
+            case "listFiles" ->
+                LakeFolder.iterate(new TableFolder(folder, (Location) arguments[0]).filesOfIcebergWriters());
+            case "newInputFile", "newOutputFile", "deleteFile", "deleteFiles", "toString" ->
+                Overlay.call(folder.files(), method, arguments);
+            default -> throw FolderMetastore.unsupported();
+        });
+    }
+
     private record OverFolder(Connector base, LakeFolder folder) implements Connector {
-        /** Procedures such as remove_orphan_files delete files without a commit, so the check at the commit would miss them. */
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            ConnectorMetadata metadata = base.getMetadata(session, transaction);
-            return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
-                if (method.getName().equals("getTableHandleForExecute")) {
-                    new IcebergMetastore(folder).writableVersions(((IcebergTableHandle) arguments[2]).getTableName());
-                }
-                try {
-                    return Overlay.call(metadata, method, arguments);
-                } catch (TrinoException e) {
-                    throw withOwnAdvice(e);
-                }
-            });
+            return FolderChanges.guard(folder, base.getMetadata(session, transaction));
         }
 
-        /** Trino's advice is to give each table a folder with a random name, by which it could not be found here. */
-        private static TrinoException withOwnAdvice(TrinoException failure) {
-            String message = failure.getRawMessage();
-            int advice = message.indexOf(", set 'iceberg.unique-table-location");
-            return advice < 0
-                    ? failure
-                    : new TrinoException(
-                            StandardErrorCode.ALREADY_EXISTS,
-                            message.substring(0, advice)
-                                    + "; if a failed statement left those files, delete the folder");
+        @Override
+        public Set<Procedure> getProcedures() {
+            return Sets.filter(
+                    base.getProcedures(), procedure -> FolderChanges.PROCEDURES.contains(procedure.getName()));
+        }
+
+        @Override
+        public Set<TableProcedureMetadata> getTableProcedures() {
+            return Sets.filter(
+                    base.getTableProcedures(),
+                    procedure -> FolderChanges.PROCEDURES.contains(
+                            procedure.getName().toLowerCase(Locale.ROOT)));
         }
 
         @Override

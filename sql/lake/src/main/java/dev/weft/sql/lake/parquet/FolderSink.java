@@ -123,7 +123,7 @@ final class FolderSink implements ConnectorPageSink {
     }
 
     private void openFile() throws IOException {
-        files.add(TableFiles.newName(target.write()));
+        files.add(TableFiles.newName(Location.of(target.location()), target.write()));
         output = folder.files().newOutputFile(locate(files.getLast())).create(buffers);
         writer = ParquetOutput.open(output, target.names(), target.types());
     }

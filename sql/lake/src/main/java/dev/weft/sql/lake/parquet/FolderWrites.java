@@ -44,6 +44,10 @@ import java.util.function.Predicate;
 
 /** {@code CREATE TABLE AS} into a new folder. Every node writes files there, and the gateway then publishes their manifest. */
 final class FolderWrites implements ConnectorMetadata {
+    /** The changes that this class makes or refuses itself. Hive's own never run. */
+    static final Set<String> CHANGES =
+            Set.of("beginCreateTable", "finishCreateTable", "createTable", "beginInsert", "dropTable");
+
     private final LakeFolder folder;
 
     /** The write that has begun and has not tried to commit. */
@@ -94,12 +98,13 @@ final class FolderWrites implements ConnectorMetadata {
             }
         }
         if (table.getProperties().containsKey("external_location")
+                || table.getProperties().containsKey("extra_properties")
                 || table.getProperties().get("format") != HiveStorageFormat.PARQUET) {
             throw refusal("A table in this catalog is Parquet, in the subfolder of its own name");
         }
-        table.getColumns().forEach(column -> ParquetMetastore.hiveType(column.getName(), column.getType()));
+        table.getColumns().forEach(column -> ParquetMetastore.hiveType(column));
         var target = new FolderSink.Target(
-                folder.locate(table.getTable().getTableName()).toString(),
+                folder.locateNew(table.getTable().getTableName()).toString(),
                 UUID.randomUUID().toString(),
                 table.getColumns().stream().map(ColumnMetadata::getName).toList(),
                 table.getColumns().stream().map(ColumnMetadata::getType).toList());
@@ -140,8 +145,8 @@ final class FolderWrites implements ConnectorMetadata {
                     null);
         }
         // Other programs know nothing of the manifest, and would read what failed attempts left.
-        Set<String> kept = Set.copyOf(files);
-        delete(table, path -> TableFiles.isOwn(path) && !kept.contains(path));
+        files.forEach(present::remove);
+        delete(table, path -> present.contains(path) && TableFiles.isWrittenFor(table, path));
         return Optional.empty();
     }
 
@@ -170,14 +175,21 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
+        Set<String> listed = TableFiles.manifest(folder, table)
+                .map(manifest -> Set.copyOf(manifest.files()))
+                .orElse(Set.of());
+        List<Location> files = new ArrayList<>();
         folder.walk(table, (path, _) -> {
-            if (!TableFiles.isOwn(path) && !path.equals(TableFiles.MANIFEST)) {
-                throw refusal(table + " holds files that Weft did not write, so Weft does not delete it");
+            if (listed.contains(path) || !listed.isEmpty() && TableFiles.isWrittenFor(table, path)) {
+                files.add(table.appendPath(path));
+            } else if (!path.equals(TableFiles.MANIFEST)) {
+                throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
         });
         folder.reach(() -> {
             folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-            folder.files().deleteDirectory(table);
+            folder.files().deleteFiles(files);
+            folder.deleteEmptyFolders(table);
             return null;
         });
     }
@@ -185,7 +197,8 @@ final class FolderWrites implements ConnectorMetadata {
     void abandon() {
         FolderSink.Target target = unfinished.getAndSet(null);
         if (target != null) {
-            delete(Location.of(target.location()), path -> path.startsWith(TableFiles.prefix(target.write())));
+            Location table = Location.of(target.location());
+            delete(table, path -> path.startsWith(TableFiles.prefix(table, target.write())));
         }
     }
 

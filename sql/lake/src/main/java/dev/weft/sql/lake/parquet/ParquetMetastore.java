@@ -15,8 +15,10 @@ import io.trino.metastore.HiveType;
 import io.trino.metastore.Partition;
 import io.trino.metastore.Partitions;
 import io.trino.metastore.Table;
+import io.trino.metastore.type.StructTypeInfo;
 import io.trino.metastore.type.TypeInfo;
 import io.trino.metastore.type.TypeInfoFactory;
+import io.trino.metastore.type.TypeInfoUtils;
 import io.trino.parquet.ParquetCorruptionException;
 import io.trino.plugin.hive.util.HiveTypeTranslator;
 import io.trino.spi.connector.ColumnMetadata;
@@ -29,6 +31,9 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarcharType;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,7 +43,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,28 +53,40 @@ final class ParquetMetastore extends FolderMetastore {
     private static final int FOOTERS_MAX = 16;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
-    private static final Pattern DATE = Pattern.compile("\\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01])");
+    private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
-    ParquetMetastore(LakeFolder folder) {
+    /** Some work with a file whose footer has been read. */
+    interface FooterWork<T> {
+        T run(ForeignParquet file) throws IOException;
+    }
+
+    private final Listings listings;
+
+    ParquetMetastore(LakeFolder folder, Listings listings) {
         super(folder);
+        this.listings = listings;
+    }
+
+    @Override
+    public List<String> getAllDatabases() {
+        List<String> schemas = super.getAllDatabases();
+        TableFiles.checkIsOutsideOtherFormats(folder);
+        return schemas;
     }
 
     @Override
     protected Optional<Table> describe(Location location, Table.Builder table) {
-        List<FileEntry> files = new ArrayList<>();
-        Set<String> partitions = new TreeSet<>();
-        TableFiles.walk(folder, location, (path, entry) -> {
-            files.add(entry);
-            partitions.add(partitionOf(path));
-        });
+        TableListing listing = listings.of(location);
+        List<FileEntry> files = new ArrayList<>(listing.files());
         if (files.isEmpty()) {
             return Optional.empty();
         }
-        List<Column> keys = partitionColumns(location, partitions);
+        TableFiles.checkIsOutsideOtherFormats(folder);
+        List<Column> keys = partitionColumns(listing);
         Map<String, HiveType> columns = dataColumns(files);
         keys.forEach(key -> columns.remove(key.getName()));
         columns.forEach((name, type) -> table.addDataColumn(column(name, type)));
-        return Optional.of(table.setPartitionColumns(keys).build());
+        return Optional.of(listings.marked(table).setPartitionColumns(keys).build());
     }
 
     @Override
@@ -78,17 +94,16 @@ final class ParquetMetastore extends FolderMetastore {
         return TableFiles.anyCommitted(folder, location);
     }
 
-    /** A partition's name is its path, exactly as it is spelt. The connector does the filtering. */
+    /** The connector does the filtering. */
     @Override
     public Optional<List<String>> getPartitionNamesByFilter(
             String schema, String table, List<String> columns, TupleDomain<String> filter) {
-        Set<String> partitions = new TreeSet<>();
-        TableFiles.walk(folder, folder.locate(table), (path, _) -> partitions.add(partitionOf(path)));
-        return Optional.of(List.copyOf(partitions));
+        return Optional.of(List.copyOf(listings.of(folder.locate(table)).partitionNames()));
     }
 
     @Override
     public Map<String, Optional<Partition>> getPartitionsByNames(Table table, List<String> names) {
+        TableListing listing = listings.of(table);
         return Maps.toMap(
                 names,
                 name -> Optional.of(Partition.builder()
@@ -98,29 +113,17 @@ final class ParquetMetastore extends FolderMetastore {
                         .setColumns(table.getDataColumns())
                         .withStorage(storage -> storage.setStorageFormat(
                                         table.getStorage().getStorageFormat())
-                                .setLocation(table.getStorage().getLocation() + "/" + name))
+                                .setLocation(listing.locate(name).toString()))
                         .build()));
     }
 
-    /** The folders at the start of a file's path that are named for a column. */
-    private static String partitionOf(String path) {
-        List<String> folders = List.of(path.split("/"));
-        folders = folders.subList(0, folders.size() - 1);
-        List<String> named =
-                folders.stream().takeWhile(name -> name.indexOf('=') > 0).toList();
-        if (folders.stream().skip(named.size()).anyMatch(name -> name.indexOf('=') > 0)) {
-            throw refusal("The partition of " + path
-                    + " is below a plain folder; attach the folder above the partitions' parent");
-        }
-        return String.join("/", named);
-    }
-
-    private static List<Column> partitionColumns(Location table, Set<String> partitions) {
+    private static List<Column> partitionColumns(TableListing listing) {
+        Set<String> partitions = listing.partitionNames();
         List<String> keys = keys(partitions.iterator().next());
         Set<List<String>> values = new HashSet<>();
         for (String partition : partitions) {
             if (!keys(partition).equals(keys) || !values.add(Partitions.toPartitionValues(partition))) {
-                throw refusal("The folders in " + table + " do not agree on its partitions: see '" + partition + "'");
+                throw listing.disagreement(partition);
             }
         }
         return IntStream.range(0, keys.size())
@@ -145,9 +148,17 @@ final class ParquetMetastore extends FolderMetastore {
         if (!values.isEmpty() && values.stream().allMatch(WHOLE_NUMBER.asMatchPredicate())) {
             return HiveType.HIVE_LONG;
         }
-        return !values.isEmpty() && values.stream().allMatch(DATE.asMatchPredicate())
+        return !values.isEmpty() && values.stream().allMatch(ParquetMetastore::isDate)
                 ? HiveType.HIVE_DATE
                 : HiveType.HIVE_STRING;
+    }
+
+    private static boolean isDate(String value) {
+        try {
+            return DATE.matcher(value).matches() && LocalDate.parse(value).getYear() > 0;
+        } catch (DateTimeParseException _) {
+            return false;
+        }
     }
 
     /** The columns of the newest file, and of others spread over the table, since columns may have been added over time. */
@@ -158,36 +169,68 @@ final class ParquetMetastore extends FolderMetastore {
         Map<String, HiveType> columns = new LinkedHashMap<>();
         for (long index = footers - 1; index >= 0; index--) {
             FileEntry file = files.get((int) (index * (files.size() - 1) / Math.max(1, footers - 1)));
-            Set<String> names = new HashSet<>();
-            for (ColumnMetadata column : footer(file)) {
-                HiveType type = HiveType.fromTypeInfo(hiveType(column.getName(), column.getType()));
-                HiveType known = columns.putIfAbsent(column.getName(), type);
-                if (!names.add(column.getName())) {
-                    throw refusal(file.location().fileName() + " has two columns named " + column.getName());
-                }
-                if (known != null && !known.equals(type)) {
-                    throw refusal("The column %s is %s in %s, but %s in a newer file"
-                            .formatted(column.getName(), type, file.location().fileName(), known));
-                }
-            }
+            hiveTypes(file.location(), withFooter(folder, file.location(), file.length(), ForeignParquet::columns))
+                    .forEach((name, type) -> {
+                        HiveType known = columns.putIfAbsent(name, type);
+                        if (known != null && !known.equals(type)) {
+                            throw refusal("The column %s is %s in %s, but %s in a newer file"
+                                    .formatted(name, type, file.location().fileName(), known));
+                        }
+                    });
         }
         return columns;
     }
 
-    private List<ColumnMetadata> footer(FileEntry file) {
+    static <T> T withFooter(LakeFolder folder, Location file, long length, FooterWork<T> work) {
         return folder.reach(() -> {
-            try (TrinoInput input =
-                    folder.files().newInputFile(file.location(), file.length()).newInput()) {
+            try (TrinoInput input = folder.files().newInputFile(file, length).newInput()) {
                 ForeignParquet.Bytes bytes =
                         (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
-                return new ForeignParquet(file.location().fileName(), file.length(), bytes).columns();
+                return work.run(new ForeignParquet(file.fileName(), length, bytes));
             } catch (IllegalArgumentException | ParquetCorruptionException e) {
-                throw refusal(file.location().path() + " cannot be read as Parquet: " + e.getMessage());
+                throw refusal(file.path() + " cannot be read as Parquet: " + e.getMessage());
             }
         });
     }
 
-    static TypeInfo hiveType(String column, Type type) {
+    static Map<String, HiveType> hiveTypes(Location file, List<ColumnMetadata> columns) {
+        Map<String, HiveType> types = new LinkedHashMap<>();
+        for (ColumnMetadata column : columns) {
+            if (types.put(column.getName(), hiveType(column)) != null) {
+                throw refusal(file.fileName() + " has two columns named " + column.getName());
+            }
+        }
+        return types;
+    }
+
+    static HiveType hiveType(ColumnMetadata column) {
+        if (column.getName().startsWith("$")) {
+            throw refusal("A column in a folder of Parquet cannot be named " + column.getName());
+        }
+        return HiveType.fromTypeInfo(hiveType(column.getName(), column.getType()));
+    }
+
+    /** Hive sends a type to other nodes as text without quotes, so the names of a row's fields must survive that. */
+    private static String fieldName(String column, RowType.Field field) {
+        String name = field.getName().orElse("");
+        if (!survivesAsText(name)) {
+            throw refusal(("The column %s has a field named '%s', which a folder of Parquet cannot have;"
+                            + " Iceberg and weft load can")
+                    .formatted(column, name));
+        }
+        return name;
+    }
+
+    private static boolean survivesAsText(String field) {
+        try {
+            return TypeInfoUtils.getTypeInfoFromTypeString("struct<" + field + ":int>") instanceof StructTypeInfo row
+                    && row.getAllStructFieldNames().equals(List.of(field));
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private static TypeInfo hiveType(String column, Type type) {
         return switch (type) {
             case ArrayType array -> TypeInfoFactory.getListTypeInfo(hiveType(column, array.getElementType()));
             case MapType map ->
@@ -196,7 +239,7 @@ final class ParquetMetastore extends FolderMetastore {
             case RowType row ->
                 TypeInfoFactory.getStructTypeInfo(
                         row.getFields().stream()
-                                .map(field -> field.getName().orElseThrow())
+                                .map(field -> fieldName(column, field))
                                 .toList(),
                         row.getFields().stream()
                                 .map(field -> hiveType(column, field.getType()))

@@ -1,32 +1,39 @@
 package dev.weft.sql.lake.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
-import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Says which files of a folder hold its table's rows. Weft's own files count only once a manifest lists them. So a write
- * appears all at once, and what a dead or paused node leaves behind is never read.
+ * Says which files of a folder hold its table's rows. The files that Weft writes for a folder count only once a manifest lists them. So
+ * a write appears all at once, and what a dead or paused node leaves behind is never read. Their names say which folder they were
+ * written for, so that a file which was moved in from another table is not mistaken for such a leftover.
  */
 final class TableFiles {
     static final String MANIFEST = "_weft_files.json";
 
-    private static final Pattern OWN_FILE = Pattern.compile("weft-[-0-9a-f]{73}\\.parquet");
+    /** The groups are the folder's mark, which earlier releases did not write, and the statement's. */
+    private static final Pattern WEFTS_FILE =
+            Pattern.compile("weft-(?:([0-9a-f]{16})-)?([-0-9a-f]{36})-[-0-9a-f]{36}\\.parquet");
+
     private static final Pattern OTHER_FORMAT =
             Pattern.compile("(.*/)?(_delta_log/|\\.hoodie/|metadata/[^/]*\\.metadata\\.json).*");
 
@@ -39,70 +46,85 @@ final class TableFiles {
     private TableFiles() {}
 
     /** A name for a new file. It begins with the same words for all files of one statement. */
-    static String newName(String write) {
-        return prefix(write) + UUID.randomUUID() + ".parquet";
+    static String newName(Location table, String write) {
+        return prefix(table, write) + UUID.randomUUID() + ".parquet";
     }
 
-    static String prefix(String write) {
-        return "weft-" + write + "-";
+    static String prefix(Location table, String write) {
+        return "weft-" + mark(table) + "-" + write + "-";
     }
 
-    static boolean isOwn(String path) {
-        return OWN_FILE.matcher(path).matches();
+    static boolean isWrittenFor(Location table, String path) {
+        Matcher name = WEFTS_FILE.matcher(path);
+        return name.matches() && mark(table).equals(name.group(1));
     }
 
-    /** Visits the data files below a table's folder, or below one of its partitions. */
-    static void walk(LakeFolder folder, Location location, BiConsumer<String, FileEntry> visitor) {
-        boolean wholeTable = !location.path()
-                .substring(folder.root().path().length())
-                .replaceAll("^/|/$", "")
-                .contains("/");
-        Set<String> unseen = new HashSet<>(
-                wholeTable ? manifest(folder, location).map(Manifest::files).orElse(List.of()) : List.of());
-        folder.walk(location, (path, entry) -> {
+    /** Its first half stands for the folder's name alone, which stays the same under whatever path the folder is reached. */
+    private static String mark(Location table) {
+        return digest(table.fileName()) + digest(table.toString());
+    }
+
+    private static String digest(String text) {
+        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 8);
+    }
+
+    /** Whether a file's name leaves it possible that it is of an unfinished write to this folder. */
+    private static boolean mayBeUnfinished(Location table, Matcher name) {
+        return name.group(1) == null || name.group(1).startsWith(digest(table.fileName()));
+    }
+
+    /** The data files of a table, by their paths from its folder. It is the whole table as of one moment, nothing, or an error. */
+    static SortedMap<String, FileEntry> list(LakeFolder folder, Location table) {
+        Optional<Manifest> manifest = manifest(folder, table);
+        Set<String> unseen = new HashSet<>(manifest.map(Manifest::files).orElse(List.of()));
+        SortedMap<String, FileEntry> files = new TreeMap<>();
+        List<String> leftovers = new ArrayList<>();
+        folder.walk(table, (path, entry) -> {
             if (OTHER_FORMAT.matcher(path).matches()) {
-                throw refusal(
-                        location
-                                + " holds an Iceberg, Delta or Hudi table, whose files may have deleted rows; it cannot be read as plain Parquet");
+                throw otherFormat(table);
             }
-            boolean committed = unseen.remove(path) || !wholeTable || !isOwn(path);
-            if (committed && isData(path, entry)) {
-                visitor.accept(path, entry);
+            boolean listed = unseen.remove(path);
+            if (!listed && isWrittenFor(table, path)) {
+                leftovers.add(path);
+            } else if (listed || isData(path, entry)) {
+                Matcher name = WEFTS_FILE.matcher(path);
+                if (!listed && name.matches() && (manifest.isPresent() || mayBeUnfinished(table, name))) {
+                    throw ofUnknownOrigin(table, path);
+                }
+                if (entry.length() == 0) {
+                    throw refusal(entry.location() + " has no bytes, so it cannot be read as Parquet");
+                }
+                files.put(
+                        path,
+                        new FileEntry(table.appendPath(path), entry.length(), entry.lastModified(), Optional.empty()));
             }
         });
         if (!unseen.isEmpty()) {
-            throw refusal(location + " lacks the file " + Collections.min(unseen) + ", which " + MANIFEST + " lists");
+            throw refusal(table + " lacks the file " + Collections.min(unseen) + ", which " + MANIFEST + " lists");
         }
+        if (manifest.isEmpty() && !files.isEmpty() && !leftovers.isEmpty()) {
+            throw ofUnknownOrigin(table, leftovers.getFirst());
+        }
+        return files;
     }
 
-    /** Whether a table's folder has a manifest, or data that another program wrote. */
+    /** Whether a table's folder has a manifest, or data that was not written for it by Weft. */
     static boolean anyCommitted(LakeFolder folder, Location table) {
-        return folder.anyFile(table, (path, entry) -> path.equals(MANIFEST) || !isOwn(path) && isData(path, entry));
+        return folder.anyFile(
+                table, (path, entry) -> path.equals(MANIFEST) || !isWrittenFor(table, path) && isData(path, entry));
     }
 
+    /** Refuses a location that is itself a table of another format, or a part of one, since its subfolders would pass for tables. */
+    static void checkIsOutsideOtherFormats(LakeFolder folder) {
+        folder.enclosingTable().ifPresent(table -> {
+            throw otherFormat(table);
+        });
+    }
+
+    /** Programs leave empty files as markers, but one that is named as Parquet has lost its rows. */
     private static boolean isData(String path, FileEntry entry) {
-        return entry.length() > 0 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
-    }
-
-    static FileIterator iterate(LakeFolder folder, Location location) {
-        List<FileEntry> entries = new ArrayList<>();
-        walk(
-                folder,
-                location,
-                (path, entry) -> entries.add(new FileEntry(
-                        location.appendPath(path), entry.length(), entry.lastModified(), Optional.empty())));
-        Iterator<FileEntry> rest = entries.iterator();
-        return new FileIterator() {
-            @Override
-            public boolean hasNext() {
-                return rest.hasNext();
-            }
-
-            @Override
-            public FileEntry next() {
-                return rest.next();
-            }
-        };
+        return (entry.length() > 0 || path.endsWith(".parquet"))
+                && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
     }
 
     static Optional<Manifest> manifest(LakeFolder folder, Location table) {
@@ -110,6 +132,18 @@ final class TableFiles {
         return folder.reach(() -> folder.files().newInputFile(file).exists()
                 ? Optional.of(Json.read(folder.read(file), Manifest.class))
                 : Optional.empty());
+    }
+
+    private static TrinoException otherFormat(Location table) {
+        return refusal(
+                table
+                        + " holds an Iceberg, Delta or Hudi table, whose files may have deleted rows; it cannot be read as plain Parquet");
+    }
+
+    private static TrinoException ofUnknownOrigin(Location table, String path) {
+        return refusal(
+                "Weft wrote " + table.appendPath(path) + ", but no " + MANIFEST
+                        + " there lists it; delete it if a failed statement left it, or rename it if its rows belong to the table");
     }
 
     static TrinoException refusal(String message) {

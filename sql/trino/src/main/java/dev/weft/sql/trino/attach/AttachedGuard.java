@@ -11,6 +11,7 @@ import io.trino.spi.connector.ConnectorSecurityContext;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The rules of access within an attached catalog. Grants cover the whole catalog. Whatever is not named here is for
@@ -22,6 +23,8 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
             "checkCanCreateViewWithSelectFromColumns", Privilege.SELECT,
             "checkCanCreateTable", Privilege.CREATE,
             "checkCanInsertIntoTable", Privilege.INSERT);
+
+    private static final Set<String> PLACES = Set.of("location", "data_location");
 
     static ConnectorAccessControl of(String catalog, boolean readOnly, Access access) {
         return Reflection.newProxy(ConnectorAccessControl.class, new AttachedGuard(catalog, readOnly, access));
@@ -52,6 +55,12 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
         Permissions.require(
                 needed == Privilege.SELECT || !readOnly,
                 "change the catalog " + catalog + ", which was attached as read_only");
+        // A catalog service lets a table lie anywhere that the catalog's key reaches, also among another table's files.
+        if (needed == Privilege.CREATE
+                && arguments[2] instanceof Map<?, ?> properties
+                && PLACES.stream().anyMatch(properties::containsKey)) {
+            user.requireAdministrator("choose where a table's files go in the catalog " + catalog);
+        }
         // As with Weft's own tables, others can read a view only if its owner could grant what it reads.
         if (needed == null || check.equals("checkCanCreateViewWithSelectFromColumns")) {
             user.requireAdministrator("do this in the catalog " + catalog + " without being an administrator");

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.LongSummaryStatistics;
+import java.util.zip.CRC32;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
@@ -27,6 +28,7 @@ final class ChunkInspection {
     private static final int USUAL_HEADER_BYTES = 4 << 10;
     private static final int HEADER_BYTES_MAX = 16 << 20;
     private static final int DELTA_BLOCK_MAX = 1 << 16;
+    private static final int CHECKSUM_STEP_BYTES = 1 << 20;
 
     /** The memory that each value takes besides itself: an offset, a flag for NULL, and in a list two levels. */
     private static final int BYTES_BESIDE_VALUE = 16;
@@ -61,6 +63,38 @@ final class ChunkInspection {
         }
     }
 
+    /** Reads a chunk's pages only for their checksums. A writer gives one to all pages or to none, so the first page decides. */
+    static void compareChecksums(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column)
+            throws IOException {
+        var inspection = new ChunkInspection(file, chunk, column);
+        long end = chunk.getStartingPos() + chunk.getTotalSize();
+        for (long at = chunk.getStartingPos(); at < end; ) {
+            ByteBuffer written = inspection.headerAt(at, end);
+            PageHeader header = Util.readPageHeader(new ByteArrayInputStream(written.array(), 0, written.position()));
+            if (!header.isSetCrc()) {
+                return;
+            }
+            at += written.position();
+            int stored = header.getCompressed_page_size();
+            require(stored >= 0 && stored <= end - at, "a page lies outside its column");
+            inspection.compareChecksum(header, at);
+            at += stored;
+        }
+    }
+
+    private void compareChecksum(PageHeader header, long start) throws IOException {
+        if (header.isSetCrc()) {
+            var checksum = new CRC32();
+            int stored = header.getCompressed_page_size();
+            for (long done = 0; done < stored; done += CHECKSUM_STEP_BYTES) {
+                checksum.update(file.read(start + done, (int) Math.min(stored - done, CHECKSUM_STEP_BYTES)));
+            }
+            require(
+                    (int) checksum.getValue() == header.getCrc(),
+                    "a page of column " + chunk.getPath().toDotString() + " does not match its checksum");
+        }
+    }
+
     private Demand walk() throws IOException {
         long at = chunk.getStartingPos();
         require(
@@ -78,6 +112,7 @@ final class ChunkInspection {
             require(stored >= 0 && stored <= end - at && expanded >= 0, "a page lies outside its column");
             requireFit(Math.max(stored, expanded));
             long start = at;
+            compareChecksum(header, start);
             long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
             requireFit(memory);
             if (header.isSetDictionary_page_header()) {

@@ -21,8 +21,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
@@ -47,7 +50,7 @@ public final class ForeignParquet {
     public record Extent(long start, long end) {}
 
     /** @param bytes the most that its reader holds at once */
-    public record Inspected(long bytes, Callable<ParquetReader> open) {}
+    public record Inspected(long bytes, List<ColumnMetadata> columns, Callable<ParquetReader> open) {}
 
     private final SizeInspection inspection;
     private final ParquetMetadata footer;
@@ -66,11 +69,31 @@ public final class ForeignParquet {
     }
 
     public List<ColumnMetadata> columns() {
+        return columns(_ -> true);
+    }
+
+    /** The columns whose names, in lower case, are wanted. The others may be of types that cannot be read. */
+    public List<ColumnMetadata> columns(Predicate<String> wanted) {
         List<ColumnMetadata> columns = new ArrayList<>();
         for (int index = 0; index < root.getChildrenCount(); index++) {
-            columns.add(new ColumnMetadata(root.getChild(index).getName(), ParquetTypes.of(root.getChild(index))));
+            ColumnIO column = root.getChild(index);
+            if (wanted.test(column.getName().toLowerCase(Locale.ROOT))) {
+                columns.add(new ColumnMetadata(column.getName(), ParquetTypes.of(column)));
+            }
         }
         return columns;
+    }
+
+    /** Compares the checksums of some columns' pages, if they have any, in the row groups that begin within a range of bytes. */
+    public void compareChecksums(Predicate<String> columns, long start, long end) throws IOException {
+        for (BlockMetadata group : footer.getBlocks(start, end - start)) {
+            for (ColumnChunkMetadata chunk : group.columns()) {
+                String[] path = chunk.getPath().toArray();
+                if (columns.test(path[0].toLowerCase(Locale.ROOT))) {
+                    ChunkInspection.compareChecksums(inspection, chunk, schema.getColumnDescription(path));
+                }
+            }
+        }
     }
 
     public List<Extent> rowGroups() throws IOException {
@@ -95,7 +118,8 @@ public final class ForeignParquet {
             rowBytes += demand.rowBytes();
         }
         int batchRows = Math.clamp(ParquetLimits.PAGE_BYTES / rowBytes, 1, BATCH_ROWS_MAX);
-        return new Inspected(openBytes + batchRows * rowBytes, opener(group, options(batchRows, bufferBytes)));
+        return new Inspected(
+                openBytes + batchRows * rowBytes, columns(), opener(group, options(batchRows, bufferBytes)));
     }
 
     /**

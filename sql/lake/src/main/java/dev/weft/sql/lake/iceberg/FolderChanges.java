@@ -1,0 +1,98 @@
+package dev.weft.sql.lake.iceberg;
+
+import com.google.common.reflect.Reflection;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.SafeOperations;
+import dev.weft.sql.spi.Overlay;
+import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
+import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.plugin.iceberg.IcebergTableProperties;
+import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All that may be done to the Iceberg tables in a folder, and what is checked before any of it touches a file. */
+final class FolderChanges {
+    /** The procedures that stay within one table. The others hand files from one owner to another. */
+    static final Set<String> PROCEDURES = Set.of(
+            "optimize",
+            "optimize_manifests",
+            "drop_extended_stats",
+            "rollback_to_snapshot",
+            "expire_snapshots",
+            "remove_orphan_files");
+
+    /** The calls that begin a change to an existing table, whose handle they are given. */
+    private static final Set<String> CHANGES_TO_A_TABLE = Set.of(
+            "beginInsert",
+            "beginMerge",
+            "executeDelete",
+            "truncateTable",
+            "beginStatisticsCollection",
+            "getTableHandleForExecute",
+            "setTableProperties",
+            "setTableComment",
+            "setColumnComment",
+            "addColumn",
+            "addField",
+            "dropColumn",
+            "dropField",
+            "renameColumn",
+            "renameField",
+            "setColumnType",
+            "setFieldType",
+            "setDefaultValue",
+            "dropDefaultValue",
+            "dropNotNullConstraint");
+
+    private static final Set<String> CREATIONS = Set.of("createTable", "beginCreateTable");
+
+    /** The calls that go on with a change which one of the others has begun. */
+    private static final Set<String> LATER_STEPS = Set.of(
+            "finishCreateTable",
+            "finishInsert",
+            "finishMerge",
+            "finishStatisticsCollection",
+            "beginTableExecute",
+            "finishTableExecute",
+            "executeTableExecute");
+
+    private static final String DROP = "dropTable";
+    private static final Set<String> ALL = Stream.of(CHANGES_TO_A_TABLE, CREATIONS, LATER_STEPS, Set.of(DROP))
+            .flatMap(Set::stream)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private FolderChanges() {}
+
+    static ConnectorMetadata guard(LakeFolder folder, ConnectorMetadata metadata) {
+        return SafeOperations.only(ALL, Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
+            // The connector would delete whatever the table's metadata names, and then the whole folder.
+            if (method.getName().equals(DROP)) {
+                TableFolder.of(folder, nameOf(arguments[1])).drop();
+                return null;
+            }
+            if (CREATIONS.contains(method.getName())) {
+                checkCanCreate(folder, (ConnectorTableMetadata) arguments[1]);
+            } else if (CHANGES_TO_A_TABLE.contains(method.getName())) {
+                Stream.of(arguments)
+                        .filter(IcebergTableHandle.class::isInstance)
+                        .forEach(table -> TableFolder.of(folder, nameOf(table)).checkIsChangeable());
+            }
+            return Overlay.call(metadata, method, arguments);
+        }));
+    }
+
+    private static void checkCanCreate(LakeFolder folder, ConnectorTableMetadata table) {
+        var home = new TableFolder(folder, folder.locateNew(table.getTable().getTableName()));
+        IcebergTableProperties.getDataLocation(table.getProperties()).ifPresent(home::checkIsDataFolder);
+        home.checkCanBeCreated();
+    }
+
+    private static String nameOf(Object handle) {
+        return handle instanceof CorruptedIcebergTableHandle damaged
+                ? damaged.schemaTableName().getTableName()
+                : ((IcebergTableHandle) handle).getTableName();
+    }
+}

@@ -1,0 +1,241 @@
+package dev.weft.sql.lake.iceberg;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.spi.Overlay;
+import io.airlift.log.Logger;
+import io.trino.filesystem.FileEntry;
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
+import io.trino.plugin.iceberg.fileio.ForwardingFileIo;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * The subfolder of one Iceberg table. A table's metadata can name any file at all, so whatever Weft writes or deletes for the table
+ * is held against this folder, in which the table was found.
+ */
+record TableFolder(LakeFolder catalog, Location location) {
+    private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    private static final String QUERY = "\\d{8}_\\d{6}_\\d{5}_\\w{5}";
+    private static final Pattern VERSION =
+            Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
+
+    /** The paths that Iceberg's writers give to a table's files. Any other file that no version names is someone else's. */
+    private static final Pattern WRITTEN_BY_ICEBERG = Pattern.compile(String.join(
+            "|",
+            "data/(.*/)?(dv-|sorting-file-writer-)?" + QUERY + "-" + UUID + "(\\.\\w+)?",
+            "data/(.*/)?\\.?\\d{5}-\\d+-" + UUID + "[-\\w]*\\.(parquet|orc|avro|puffin)(\\.crc)?",
+            "metadata/[^/]*" + UUID + "[^/]*\\.(avro|stats)(\\.crc)?",
+            "metadata/\\.?(" + VERSION + "|version-hint\\.text)(\\.crc)?",
+            "metadata/\\." + UUID));
+
+    /** The properties, present and former, that say where a table's new data files go. */
+    private static final List<String> DATA_PATHS =
+            List.of("write.data.path", "write.object-storage.path", "write.folder-storage.path");
+
+    private static final String METADATA_PATH = "write.metadata.path";
+
+    static TableFolder of(LakeFolder catalog, String table) {
+        return new TableFolder(catalog, catalog.locate(table));
+    }
+
+    Location metadata() {
+        return location.appendPath("metadata");
+    }
+
+    boolean holdsTable() {
+        return catalog.anyFile(metadata(), (name, _) -> VERSION.matcher(name).matches());
+    }
+
+    /** The table's versions by their numbers. Only a catalog service leaves several of one number. */
+    NavigableMap<Integer, List<Location>> versions() {
+        NavigableMap<Integer, List<Location>> versions = new TreeMap<>();
+        catalog.walk(metadata(), (name, _) -> {
+            Matcher version = VERSION.matcher(name);
+            if (version.matches()) {
+                int number = Integer.parseInt(Objects.requireNonNullElse(version.group(1), version.group(2)));
+                versions.computeIfAbsent(number, _ -> new ArrayList<>())
+                        .add(metadata().appendPath(name));
+            }
+        });
+        return versions;
+    }
+
+    /** The table's versions from the oldest on. It throws if the table belongs to a catalog service. */
+    List<Location> writableVersions() {
+        List<Location> files =
+                versions().values().stream().flatMap(List::stream).toList();
+        if (files.stream().anyMatch(version -> !version.fileName().startsWith("v"))) {
+            throw new TrinoException(
+                    NOT_SUPPORTED,
+                    "This table belongs to an Iceberg catalog service, which would not see the change; attach that service instead");
+        }
+        return files;
+    }
+
+    TableMetadata read(Location version) {
+        return TableMetadataParser.read(io(catalog.files()), version.toString());
+    }
+
+    /** Refuses, before any file is written, to change a table that belongs to a service or that would write elsewhere. */
+    void checkIsChangeable() {
+        List<Location> versions = writableVersions();
+        if (!versions.isEmpty()) {
+            checkWritesHere(read(versions.getLast()));
+        }
+    }
+
+    /** A table may replace another, but never moves in among other files. */
+    void checkCanBeCreated() {
+        if (writableVersions().isEmpty() && catalog.anyFile(location, (_, _) -> true)) {
+            // The engine would take the code ALREADY_EXISTS for a success, after OR REPLACE or IF NOT EXISTS.
+            throw new TrinoException(
+                    NOT_SUPPORTED,
+                    "Cannot create a table in " + location
+                            + ", which holds other files; if a failed statement left those files, delete the folder");
+        }
+    }
+
+    void checkWritesHere(TableMetadata table) {
+        if (!catalog.pathWithin(location, Location.of(table.location())).equals(Optional.of(""))) {
+            throw new TrinoException(
+                    NOT_SUPPORTED,
+                    "The table in " + location + " was copied or moved from " + table.location()
+                            + " and still names the files there, so it cannot be changed; copy it with CREATE TABLE AS");
+        }
+        DATA_PATHS.stream()
+                .map(table.properties()::get)
+                .filter(Objects::nonNull)
+                .forEach(this::checkIsDataFolder);
+        Optional.ofNullable(table.properties().get(METADATA_PATH)).ifPresent(path -> checkIsWithin(metadata(), path));
+    }
+
+    void checkIsDataFolder(String path) {
+        checkIsWithin(location.appendPath("data"), path);
+    }
+
+    private void checkIsWithin(Location folder, String path) {
+        Location place = catalog.confined(Location.of(path));
+        if (catalog.pathWithin(folder, place).isEmpty()) {
+            throw new TrinoException(
+                    NOT_SUPPORTED, "A table in this catalog writes such files only to " + folder + ", not to " + path);
+        }
+    }
+
+    /** Reads anywhere in the catalog, but writes only in this folder, and leaves alone what it is told to delete elsewhere. */
+    TrinoFileSystem files() {
+        return withDeletions(
+                (method, arguments) -> {
+                    if (method.equals("newOutputFile")) {
+                        checkIsWithin(location, arguments[0].toString());
+                    }
+                },
+                files -> catalog.reach(() -> {
+                    catalog.files()
+                            .deleteFiles(files.stream()
+                                    .filter(file ->
+                                            catalog.pathWithin(location, file).isPresent())
+                                    .toList());
+                    return null;
+                }));
+    }
+
+    /** The files here that a search for orphans may delete, if no version names them. */
+    List<FileEntry> filesOfIcebergWriters() {
+        List<FileEntry> files = new ArrayList<>();
+        catalog.walk(location, (path, entry) -> {
+            if (WRITTEN_BY_ICEBERG.matcher(path).matches()) {
+                files.add(entry);
+            }
+        });
+        return files;
+    }
+
+    /** Deletes the files in this folder that the table names, and those that its failed writes left. All others stay. */
+    void drop() {
+        // Whatever could refuse the statement is done before the first deletion.
+        List<Location> versions = writableVersions();
+        filesOfIcebergWriters();
+        Set<String> named = versions.isEmpty() ? Set.of() : pathsNamedBy(versions.getLast());
+        catalog.reach(() -> {
+            // The oldest version goes first, so that the table is never seen at an earlier one. A writer may add one
+            // meanwhile.
+            for (List<Location> rest = versions; !rest.isEmpty(); rest = writableVersions()) {
+                for (Location version : rest) {
+                    catalog.files().deleteFile(version);
+                }
+            }
+            deleteRemains(named);
+            return null;
+        });
+    }
+
+    private void deleteRemains(Set<String> named) throws IOException {
+        List<Location> files = new ArrayList<>();
+        catalog.walk(location, (path, entry) -> {
+            if (named.contains(path) || WRITTEN_BY_ICEBERG.matcher(path).matches()) {
+                files.add(entry.location());
+            }
+        });
+        // A version can only be that of a new table, which was made once the folder was empty.
+        if (files.stream().noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
+            catalog.files().deleteFiles(files);
+            catalog.deleteEmptyFolders(location);
+        }
+    }
+
+    /** Asks Iceberg which files it would delete with a table. A damaged table can still be dropped. */
+    private Set<String> pathsNamedBy(Location version) {
+        Set<String> paths = ConcurrentHashMap.newKeySet();
+        TrinoFileSystem noting = withDeletions(
+                (_, _) -> {},
+                files ->
+                        files.forEach(file -> catalog.pathWithin(location, file).ifPresent(paths::add)));
+        try {
+            CatalogUtil.dropTableData(io(noting), read(version));
+        } catch (RuntimeException e) {
+            Logger.get(TableFolder.class).warn("Cannot tell all the files that %s names: %s", version, e.getMessage());
+        }
+        return paths;
+    }
+
+    private TrinoFileSystem withDeletions(BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
+        return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
+            if (method.getName().startsWith("deleteFile")) {
+                Stream<?> files =
+                        arguments[0] instanceof Collection<?> several ? several.stream() : Stream.of(arguments);
+                deletion.accept(files.map(Location.class::cast).toList());
+                return null;
+            }
+            check.accept(method.getName(), arguments);
+            return Overlay.call(catalog.files(), method, arguments);
+        });
+    }
+
+    private static FileIO io(TrinoFileSystem files) {
+        return new ForwardingFileIo(files, Map.of(), true, MoreExecutors.newDirectExecutorService());
+    }
+}

@@ -1,0 +1,90 @@
+package dev.weft.sql.lake.parquet;
+
+import static dev.weft.sql.lake.parquet.TableFiles.refusal;
+
+import com.google.common.reflect.Reflection;
+import dev.weft.sql.io.load.parquet.ValueChecks;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.spi.Overlay;
+import io.trino.filesystem.Location;
+import io.trino.metastore.HiveType;
+import io.trino.plugin.hive.HiveColumnHandle;
+import io.trino.plugin.hive.HiveSplit;
+import io.trino.plugin.hive.HiveTableHandle;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.ConnectorPageSourceProvider;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorSplit;
+import io.trino.spi.connector.ConnectorTableCredentials;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.connector.SourcePage;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Checks each file as it is read. The table's types come from a sample of its files, and Hive would force any other file into them. Nor does
+ * it compare the pages' checksums, or look whether a value is one of its type.
+ */
+record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) implements ConnectorPageSourceProvider {
+    @Override
+    public ConnectorPageSource createPageSource(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorSplit split,
+            ConnectorTableHandle table,
+            Optional<ConnectorTableCredentials> credentials,
+            List<ColumnHandle> columns,
+            DynamicFilter filter,
+            MemoryContext memory) {
+        var part = (HiveSplit) split;
+        List<HiveColumnHandle> read =
+                columns.stream().map(HiveColumnHandle.class::cast).toList();
+        checkFile(part, (HiveTableHandle) table, read);
+        ConnectorPageSource source =
+                hive.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
+        return Reflection.newProxy(ConnectorPageSource.class, (_, method, arguments) -> {
+            Object result = Overlay.call(source, method, arguments);
+            if (result instanceof SourcePage page) {
+                checkValues(part, read, page);
+            }
+            return result;
+        });
+    }
+
+    private void checkFile(HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read) {
+        Map<String, HiveType> types = table.getDataColumns().stream()
+                .collect(Collectors.toMap(HiveColumnHandle::getName, HiveColumnHandle::getHiveType));
+        Set<String> names =
+                read.stream().map(HiveColumnHandle::getBaseColumnName).collect(Collectors.toSet());
+        Location location = Location.of(part.getPath());
+        ParquetMetastore.withFooter(folder, location, part.getEstimatedFileSize(), file -> {
+            ParquetMetastore.hiveTypes(location, file.columns(types::containsKey))
+                    .forEach((name, type) -> {
+                        if (!type.equals(types.get(name))) {
+                            throw refusal("The column %s is %s in %s, but %s in other files"
+                                    .formatted(name, type, location.fileName(), types.get(name)));
+                        }
+                    });
+            file.compareChecksums(names::contains, part.getStart(), part.getStart() + part.getLength());
+            return null;
+        });
+    }
+
+    private static void checkValues(HiveSplit part, List<HiveColumnHandle> columns, SourcePage page) {
+        for (int channel = 0; channel < columns.size(); channel++) {
+            HiveColumnHandle column = columns.get(channel);
+            try {
+                ValueChecks.check(column.getName(), column.getType(), page.getBlock(channel));
+            } catch (IllegalArgumentException e) {
+                throw refusal(part.getPath() + " cannot be read as Parquet: " + e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.weft.sql.lake.folder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files of a catalog on a shared file system. */
+final class LakeFolderTest {
+    @TempDir
+    private Path dir;
+
+    private LakeFolder lake;
+
+    @BeforeEach
+    void attach() throws IOException {
+        lake = new LakeFolder(
+                Map.of("location", Files.createDirectory(dir.resolve("lake")).toString()));
+    }
+
+    @Test
+    void aWrittenFileIsSyncedWithTheNamesOfAllItsFolders() throws IOException {
+        List<String> synced = syncedDuring(() -> {
+            try (OutputStream out =
+                    lake.files().newOutputFile(at("t/data/rows")).create()) {
+                out.write(1);
+            }
+            return null;
+        });
+        assertThat(synced)
+                .as("the location, its two new folders, and the file")
+                .hasSize(4)
+                .anyMatch(path -> path.endsWith("rows"));
+    }
+
+    @Test
+    void aDeletionIsSynced() throws IOException {
+        lake.publish(at("t/manifest"), new byte[1]);
+        assertThat(syncedDuring(() -> {
+                    lake.files().deleteFile(at("t/manifest"));
+                    return null;
+                }))
+                .hasSize(1);
+    }
+
+    @Test
+    void aLinkIsNeitherReadNorWrittenNorDeletedThrough() throws IOException {
+        Path secret = Files.writeString(dir.resolve("secret"), "canary");
+        Files.createSymbolicLink(dir.resolve("lake/door"), dir);
+        Files.createSymbolicLink(dir.resolve("lake/hint"), secret);
+
+        assertThatThrownBy(() -> lake.read(at("hint"))).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> lake.read(at("door/secret"))).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> lake.files().deleteFile(at("door/secret"))).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> lake.publish(at("door/new"), new byte[1])).hasMessageContaining("symbolic link");
+        lake.files().newOutputFile(at("hint")).createOrOverwrite(new byte[1]);
+        assertThat(secret).hasContent("canary");
+    }
+
+    @Test
+    void aLocationThatIsSwappedForALinkIsRefused() throws IOException {
+        Files.writeString(dir.resolve("secret"), "canary");
+        Files.delete(dir.resolve("lake"));
+        Files.createSymbolicLink(dir.resolve("lake"), dir);
+        assertThatThrownBy(() -> lake.read(at("secret"))).hasMessageContaining("attach it again");
+    }
+
+    @Test
+    void aStreamGivesTheFilesBytesHoweverItIsRead() throws IOException {
+        var random = new Random(1);
+        var bytes = new byte[300_000];
+        random.nextBytes(bytes);
+        lake.publish(at("file"), bytes);
+        assertThat(lake.read(at("file"))).isEqualTo(bytes);
+        try (TrinoInputStream input = lake.files().newInputFile(at("file")).newStream()) {
+            input.seek(7);
+            assertThat(input.read()).isEqualTo(bytes[7] & 0xff);
+            assertThat(input.readNBytes(2)).containsExactly(bytes[8], bytes[9]);
+            assertThat(input.read()).isEqualTo(bytes[10] & 0xff);
+            assertThat(input.skip(bytes.length)).isEqualTo(bytes.length - 11);
+            assertThat(input.read()).isEqualTo(-1);
+        }
+    }
+
+    private Location at(String path) {
+        return lake.root().appendPath(path);
+    }
+
+    private List<String> syncedDuring(LakeFolder.Work<Void> work) throws IOException {
+        Path events = dir.resolve("events.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.start();
+            work.run();
+            recording.stop();
+            recording.dump(events);
+        }
+        return RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.getThread().getJavaThreadId()
+                        == Thread.currentThread().threadId())
+                .map(event -> String.valueOf(event.getString("path")))
+                .toList();
+    }
+}

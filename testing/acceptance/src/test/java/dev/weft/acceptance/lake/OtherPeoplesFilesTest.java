@@ -1,0 +1,536 @@
+package dev.weft.acceptance.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An attached catalog destroys nothing that is not the named table's, and reads other programs' files rightly or not at all. */
+final class OtherPeoplesFilesTest {
+    /** Reads one row, with the value 1, from a file that {@link #relay} can hold back. */
+    private static final String HELD_ROW = "SELECT x FROM held.main.one WHERE x % 2 = 1";
+
+    /** Every statement and procedure that the two connectors have but that a folder does not offer. {@code $} is the location. */
+    private static final List<String> NEVER_OFFERED = List.of(
+            "CREATE MATERIALIZED VIEW daily AS SELECT 1 x",
+            "CREATE OR REPLACE MATERIALIZED VIEW v WITH (location = '$/orders') AS SELECT 1 x",
+            "CREATE VIEW daily AS SELECT 1 x",
+            "CREATE FUNCTION #.main.f() RETURNS integer RETURN 1",
+            "CREATE SCHEMA #.daily",
+            "CREATE SCHEMA #.other WITH (location = '$/daily')",
+            "ALTER SCHEMA #.main RENAME TO other",
+            "ALTER SCHEMA #.main SET AUTHORIZATION someone",
+            "DROP SCHEMA #.main",
+            "DROP SCHEMA #.main CASCADE",
+            "ALTER TABLE orders RENAME TO daily",
+            "ALTER TABLE orders SET AUTHORIZATION someone",
+            "CREATE BRANCH other IN TABLE orders",
+            "CREATE TABLE daily AS SELECT 1 x",
+            "CREATE OR REPLACE TABLE daily AS SELECT 1 x",
+            "CREATE OR REPLACE TABLE daily (x integer)",
+            "CREATE TABLE \"orders$files\" AS SELECT 1 x",
+            "CREATE TABLE astray WITH (location = '$/daily') AS SELECT 1 x",
+            "CREATE TABLE astray WITH (external_location = '$/daily') AS SELECT 1 x",
+            "CREATE TABLE astray WITH (data_location = '$/daily') AS SELECT 1 x",
+            "CREATE TABLE astray WITH (data_location = '$/astray/data/../../daily') AS SELECT 1 x",
+            "CREATE TABLE astray WITH (data_location = '$/orders/metadata/v3.metadata.json') AS SELECT 1 x",
+            "CREATE TABLE astray WITH (extra_properties = MAP(ARRAY['write.metadata.path'], ARRAY['$/daily'])) AS SELECT 1 x",
+            "ALTER TABLE orders SET PROPERTIES data_location = '$/daily'",
+            "ALTER TABLE orders EXECUTE add_files(location => '$/daily', format => 'PARQUET')",
+            "ALTER TABLE orders EXECUTE add_files_from_table(schema_name => 'main', table_name => 'daily')",
+            "CALL #.system.unregister_table('main', 'orders')",
+            "CALL #.system.register_table('main', 'again', '$/orders')",
+            "CALL #.system.migrate('main', 'orders')",
+            "CALL #.system.create_empty_partition('main', 'orders', ARRAY['x'], ARRAY['1'])",
+            "CALL #.system.register_partition('main', 'orders', ARRAY['x'], ARRAY['1'], '$/daily')",
+            "CALL #.system.unregister_partition('main', 'orders', ARRAY['x'], ARRAY['1'])",
+            "CALL #.system.sync_partition_metadata('main', 'orders', 'FULL')",
+            "CALL #.system.drop_stats('main', 'orders')");
+
+    /** Every change to a table {@code t} that Iceberg offers, in an order in which each is valid. */
+    private static final List<String> CHANGES = List.of(
+            "INSERT INTO t VALUES (3, ROW(3)), (4, ROW(4))",
+            "UPDATE t SET x = 5 WHERE x = 4",
+            "MERGE INTO t USING (VALUES 6) s(x) ON t.x = s.x WHEN NOT MATCHED THEN INSERT (x) VALUES (s.x)",
+            "DELETE FROM t WHERE x = 3",
+            "ANALYZE t",
+            "ALTER TABLE t EXECUTE drop_extended_stats",
+            "ALTER TABLE t EXECUTE optimize",
+            "ALTER TABLE t EXECUTE optimize_manifests",
+            "COMMENT ON TABLE t IS 'a table'",
+            "COMMENT ON COLUMN t.x IS 'a column'",
+            "ALTER TABLE t ADD COLUMN y integer",
+            "ALTER TABLE t ALTER COLUMN y SET DATA TYPE bigint",
+            "ALTER TABLE t RENAME COLUMN y TO z",
+            "ALTER TABLE t DROP COLUMN z",
+            "ALTER TABLE t ADD COLUMN r.b integer",
+            "ALTER TABLE t ALTER COLUMN r.b SET DATA TYPE bigint",
+            "ALTER TABLE t RENAME COLUMN r.b TO c",
+            "ALTER TABLE t DROP COLUMN r.c",
+            "ALTER TABLE t SET PROPERTIES sorted_by = ARRAY['x'], format_version = 3",
+            "ALTER TABLE t ALTER COLUMN x SET DEFAULT 1",
+            "ALTER TABLE t ALTER COLUMN x DROP DEFAULT",
+            "INSERT INTO t (x) VALUES 7, 8",
+            "DELETE FROM t WHERE x % 8 = 0",
+            "ALTER TABLE t SET PROPERTIES format = 'ORC'",
+            "INSERT INTO t (x) VALUES 9",
+            "ALTER TABLE t SET PROPERTIES format = 'AVRO'",
+            "INSERT INTO t (x) VALUES 10",
+            "ALTER TABLE t EXECUTE expire_snapshots",
+            "ALTER TABLE t EXECUTE remove_orphan_files",
+            "CREATE OR REPLACE TABLE t WITH (format_version = 3) AS SELECT x FROM t",
+            "DELETE FROM t",
+            "TRUNCATE TABLE t");
+
+    @TempDir
+    private static Path dir;
+
+    private static S3Server s3;
+    private static HoldingRelay relay;
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    /** A catalog of its own for one test, with a session that uses it. */
+    private record Warehouse(String name, Path folder, String location, Sql session) implements AutoCloseable {
+        static Warehouse attach(String name, String kind, String store) throws IOException {
+            boolean onS3 = store.equals("s3");
+            String catalog = name + "_" + kind + "_" + store;
+            Path folder = Files.createDirectories((onS3 ? s3.bucket() : dir).resolve(catalog));
+            String location = onS3 ? "s3://lake/" + catalog : "file://" + folder;
+            sql.execute("CREATE CATALOG %s USING %s WITH (location = '%s'%s)"
+                    .formatted(catalog, kind, location, onS3 ? keys(s3.endpoint()) : ""));
+            Sql session = cluster.connect(0);
+            session.execute("USE " + catalog + ".main");
+            return new Warehouse(catalog, folder, location, session);
+        }
+
+        Path write(String path, String text) throws IOException {
+            return Files.writeString(place(path), text);
+        }
+
+        Path place(String path) throws IOException {
+            Files.createDirectories(folder.resolve(path).getParent());
+            return folder.resolve(path);
+        }
+
+        Path writeParquet(String path, String query) throws IOException, SQLException {
+            try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                    Statement statement = duck.createStatement()) {
+                statement.execute("COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, place(path)));
+            }
+            return place(path);
+        }
+
+        void execute(String statement) {
+            session.execute(statement);
+        }
+
+        void refuses(String statement, String message) {
+            assertThatThrownBy(() -> session.run(statement), statement)
+                    .as(statement)
+                    .hasMessageContaining(message);
+        }
+
+        /** A checksum of each file, by its path. */
+        Map<String, Integer> files() throws IOException {
+            Map<String, Integer> files = new TreeMap<>();
+            for (Path file : filesIn(folder)) {
+                files.put(folder.relativize(file).toString(), Arrays.hashCode(Files.readAllBytes(file)));
+            }
+            return files;
+        }
+
+        @Override
+        public void close() {
+            session.close();
+        }
+    }
+
+    @BeforeAll
+    static void start() throws IOException {
+        s3 = new S3Server(dir);
+        relay = new HoldingRelay(s3.endpoint());
+        cluster = LocalCluster.of(1).threads(4).start();
+        sql = cluster.connect(0);
+        sql.execute("CREATE CATALOG held USING iceberg WITH (location = 's3://lake/held'%s)"
+                .formatted(keys(relay.endpoint())));
+        sql.execute("CREATE TABLE held.main.one AS SELECT BIGINT '1' x");
+    }
+
+    @AfterEach
+    void release() {
+        relay.release();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (var _ = s3;
+                var _ = relay;
+                var _ = cluster;
+                var _ = sql) {
+            // Each is closed even if another fails to.
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg disk", "iceberg s3", "parquet disk", "parquet s3"})
+    void whatIsNotOfferedIsRefusedBeforeItTouchesAFile(String kind) throws IOException {
+        try (var lake = Warehouse.attach("refusing", kind.split(" ")[0], kind.split(" ")[1])) {
+            lake.write("daily/2026/march.csv", "another program's only copy");
+            lake.execute("CREATE TABLE orders AS SELECT 1 x, CAST(ROW(1) AS row(a integer)) r");
+            Map<String, Integer> before = lake.files();
+
+            Stream<String> changes = kind.startsWith("parquet")
+                    ? CHANGES.stream().map(change -> change.replaceAll("\\bt\\b", "orders"))
+                    : Stream.of();
+            for (String statement :
+                    Stream.concat(NEVER_OFFERED.stream(), changes).toList()) {
+                lake.refuses(statement.replace("$/", lake.location() + "/").replace("#", lake.name()), "");
+                assertThat(lake.files()).as(statement).isEqualTo(before);
+            }
+            for (String write : List.of("DROP TABLE orders", "CREATE TABLE undone AS SELECT 1 x")) {
+                lake.execute("START TRANSACTION");
+                lake.refuses(write, "autocommit");
+                lake.execute("ROLLBACK");
+            }
+            assertThat(lake.files()).isEqualTo(before);
+            assertThat(lake.session().column("SELECT x FROM orders")).containsExactly(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "s3"})
+    void changingAndDroppingAnIcebergTableTouchesOnlyItsOwnFiles(String store) throws IOException, SQLException {
+        try (var lake = Warehouse.attach("changing", "iceberg", store)) {
+            lake.execute("CREATE TABLE neighbour AS SELECT 1 x");
+            Map<String, Integer> others = lake.files();
+            lake.execute("CREATE TABLE t AS SELECT 1 x, CAST(ROW(1) AS row(a integer)) r");
+            Command.run("cp", "-r", lake.folder() + "/neighbour", lake.folder() + "/t/nested")
+                    .orThrow();
+            lake.write("t/README", "notes");
+            lake.writeParquet("t/data/part-0.parquet", "SELECT 1 x");
+            lake.files().forEach((path, checksum) -> {
+                if (path.matches("t/(nested/.*|README|data/part-0.parquet)")) {
+                    others.put(path, checksum);
+                }
+            });
+            Path orphan = lake.write(
+                    "t/data/20260301_100000_00001_abcde-12151fd2-7586-11e9-8f9e-2a86e4085a59.parquet", "left");
+            for (Path file : filesIn(lake.folder())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            }
+            Object first = lake.session().value("SELECT snapshot_id FROM \"t$snapshots\"");
+            lake.execute("INSERT INTO t (x) VALUES 2");
+            lake.execute("ALTER TABLE t EXECUTE rollback_to_snapshot(%s)".formatted(first));
+            lake.execute("INSERT INTO t (x) VALUES 2");
+            lake.execute("CALL %s.system.rollback_to_snapshot('main', 't', %s)".formatted(lake.name(), first));
+
+            for (String change : CHANGES) {
+                if (change.equals("DELETE FROM t")) {
+                    assertThat(lake.session().column("SELECT x FROM t ORDER BY x"))
+                            .containsExactly(1, 5, 6, 7, 9, 10);
+                }
+                lake.execute(change);
+                assertThat(lake.files()).as(change).containsAllEntriesOf(others);
+            }
+            assertThat(orphan).doesNotExist();
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEqualTo(others);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "s3"})
+    void aCopiedIcebergTableNeverTouchesItsOriginal(String store) throws IOException {
+        try (var lake = Warehouse.attach("copied", "iceberg", store)) {
+            lake.execute("CREATE TABLE original AS SELECT 1 x, CAST(ROW(1) AS row(a integer)) r");
+            Map<String, Integer> original = lake.files();
+            Command.run("cp", "-r", lake.folder() + "/original", lake.folder() + "/t")
+                    .orThrow();
+            Map<String, Integer> both = lake.files();
+            for (String change : CHANGES) {
+                lake.refuses(change, "");
+                assertThat(lake.files()).as(change).isEqualTo(both);
+            }
+            lake.refuses("INSERT INTO t (x) VALUES 2", "was copied or moved");
+
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEqualTo(original);
+            assertThat(lake.session().column("SELECT x FROM original")).containsExactly(1);
+        }
+    }
+
+    @Test
+    void noLinkLeadsOutOfACatalog() throws IOException {
+        Path secret =
+                Files.writeString(Files.createDirectory(dir.resolve("private")).resolve("secret"), "canary");
+        try (var lake = Warehouse.attach("linked", "iceberg", "disk");
+                var files = Warehouse.attach("linked", "parquet", "disk")) {
+            Files.createSymbolicLink(lake.place("peek/metadata/v1.metadata.json"), secret);
+            lake.refuses("TABLE peek", "symbolic link");
+            Files.createSymbolicLink(files.place("peek/_weft_files.json"), secret);
+            files.refuses("TABLE peek", "symbolic link");
+            for (Warehouse catalog : List.of(lake, files)) {
+                Files.createSymbolicLink(catalog.place("door"), secret.getParent());
+                catalog.refuses("CREATE TABLE door AS SELECT 1 x", "symbolic link");
+            }
+
+            lake.execute("CREATE TABLE diverted (x integer)");
+            Files.createSymbolicLink(lake.place("diverted/data"), secret.getParent());
+            lake.refuses("INSERT INTO diverted VALUES 1", "symbolic link");
+
+            lake.execute("CREATE TABLE planted AS SELECT 1 x");
+            Path bystander = lake.write("daily/march.csv", "another program's only copy");
+            Path version = lake.place("planted/metadata/v1.metadata.json");
+            String named = Stream.of("door/secret", "daily/march.csv")
+                    .map(path -> "{\"timestamp-ms\":1,\"metadata-file\":\"%s/%s\"}".formatted(lake.location(), path))
+                    .toList()
+                    .toString();
+            assertThat(version).content().contains("\"metadata-log\":[]");
+            Files.writeString(
+                    version, Files.readString(version).replace("\"metadata-log\":[]", "\"metadata-log\":" + named));
+            lake.execute("DROP TABLE planted");
+
+            assertThat(bystander).exists();
+            assertThat(filesIn(secret.getParent())).containsExactly(secret);
+        }
+    }
+
+    @Test
+    void aSlowWriterDoesNotOverwriteTheNextTableOfThatName() throws IOException {
+        try (var lake = Warehouse.attach("overtaken", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t (x bigint)");
+            var merge =
+                    held("MERGE INTO %s.main.t t USING (%s) s ON t.x = s.x WHEN NOT MATCHED THEN INSERT VALUES (s.x)"
+                            .formatted(lake.name(), HELD_ROW));
+            lake.execute("DROP TABLE t");
+            lake.execute("CREATE TABLE t AS SELECT BIGINT '42' x");
+            relay.release();
+
+            assertThatThrownBy(merge::join).hasMessageContaining("was dropped");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "create"})
+    void aWriteWhoseFilesADropHasDeletedIsNotConfirmed(String write) throws IOException {
+        try (var lake = Warehouse.attach(write, "iceberg", "disk")) {
+            if (write.equals("replace")) {
+                lake.execute("CREATE TABLE t (x bigint)");
+            }
+            var slow = heldAfterWriting(lake, "CREATE OR REPLACE TABLE %s.main.t AS".formatted(lake.name()));
+            if (write.equals("replace")) {
+                lake.execute("DROP TABLE t");
+            } else {
+                Command.run("rm", "-r", lake.folder() + "/t").orThrow();
+            }
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("Nothing was changed");
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    /** To the gateway, a file that a node wrote without its mount is like one that was deleted while it was open. */
+    @Test
+    void anInsertWhoseFilesTheGatewayCannotSeeIsNotConfirmed() throws IOException {
+        try (var lake = Warehouse.attach("unmounted", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t (x bigint)");
+            var slow = heldAfterWriting(lake, "INSERT INTO %s.main.t".formatted(lake.name()));
+            Command.run("rm", "-r", lake.folder() + "/t/data").orThrow();
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("share that folder");
+            assertThat(lake.session().column("TABLE t")).isEmpty();
+        }
+    }
+
+    /** A transaction keeps the description of a table that it has read, as a statement does between its planning and its scan. */
+    @Test
+    void aReaderSeesTheTableThatItPlannedWithOrAnError() throws IOException {
+        try (var lake = Warehouse.attach("refreshed", "parquet", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("START TRANSACTION");
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
+            sql.execute("DROP TABLE %s.main.t".formatted(lake.name()));
+            Files.createDirectories(lake.folder().resolve("t"));
+
+            lake.refuses("SELECT count(*) FROM t", "there is no file");
+            lake.execute("ROLLBACK");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "s3"})
+    void partitionsAreNamedInUtf8(String store) throws IOException, SQLException {
+        try (var lake = Warehouse.attach("cities", "parquet", store)) {
+            List<String> folders = List.of("Oslo", "Z%C3%BCrich", "%E6%9D%B1%E4%BA%AC", "a%2Fb%3D100%25", "", "5%+x");
+            for (int id = 0; id < folders.size(); id++) {
+                lake.writeParquet("trips/st%C3%A4dte=" + folders.get(id) + "/0.parquet", "SELECT " + id + " id");
+            }
+            assertThat(lake.session().column("SELECT \"städte\" FROM trips ORDER BY id"))
+                    .containsExactly("Oslo", "Zürich", "東京", "a/b=100%", "", "5%+x");
+            assertThat(lake.session().column("SELECT id FROM trips WHERE \"städte\" = 'Zürich'"))
+                    .containsExactly(1);
+
+            lake.writeParquet("days/day=2026-02-30/0.parquet", "SELECT 1 id");
+            assertThat(lake.session().column("SELECT day FROM days")).containsExactly("2026-02-30");
+            lake.writeParquet("latin/city=Z%FCrich/0.parquet", "SELECT 1 id");
+            lake.refuses("TABLE latin", "rename that folder");
+            lake.writeParquet("backslash/city=%5CN/0.parquet", "SELECT 1 id");
+            lake.refuses("TABLE backslash", "rename that folder");
+        }
+    }
+
+    @Test
+    void aFileOutsideTheSampleIsNotForcedIntoTheTablesTypes() throws IOException, SQLException {
+        try (var lake = Warehouse.attach("sampled", "parquet", "disk")) {
+            Path usual = lake.writeParquet("t/00.parquet", "SELECT 1.25::decimal(10, 2) d, 1 i, {'a': 1} r");
+            for (int number = 0; number <= 40; number++) {
+                Path file = lake.place("t/%02d.parquet".formatted(number));
+                Files.setLastModifiedTime(
+                        number == 0 ? file : Files.copy(usual, file), FileTime.fromMillis(1000L * number));
+            }
+            assertThat(lake.session().rows("TABLE t")).hasSize(41);
+            Map<String, String> complaints = Map.of(
+                    "0.0049::decimal(12, 4) d", "decimal(12,4)",
+                    "4000000000::uinteger i", "cannot be read as Parquet",
+                    "{'a': 1, 'b': 2} r", "struct<a:int,b:int>");
+            for (String odd : complaints.keySet()) {
+                Files.setLastModifiedTime(
+                        lake.writeParquet("t/01.parquet", "SELECT " + odd), FileTime.fromMillis(1000));
+                assertThat(lake.session().rows("DESCRIBE t")).hasSize(3);
+                lake.refuses("TABLE t", complaints.get(odd));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDamagedFileIsRefused(DamagedParquet damage) throws IOException {
+        try (var lake = Warehouse.attach("damaged" + damage.ordinal(), "parquet", "disk")) {
+            Files.write(lake.place("sound/0.parquet"), DamagedParquet.sound());
+            assertThat(lake.session().column("TABLE sound")).containsExactly(1000);
+            Files.write(lake.place("t/0.parquet"), damage.bytes());
+            lake.refuses("TABLE t", damage.complaint());
+        }
+    }
+
+    @Test
+    void noFileIsPassedOverInSilence() throws IOException, SQLException {
+        try (var lake = Warehouse.attach("whole", "parquet", "disk")) {
+            lake.writeParquet("linked/day=1/0.parquet", "SELECT 1 id");
+            Path archived = lake.writeParquet("archive/day=2/0.parquet", "SELECT 2 id");
+            Files.createSymbolicLink(lake.place("linked/day=2"), archived.getParent());
+            lake.refuses("TABLE linked", "symbolic link");
+
+            lake.execute("CREATE TABLE today AS SELECT 2 id");
+            Path export = filesIn(lake.folder().resolve("today")).stream()
+                    .filter(file -> file.toString().endsWith(".parquet"))
+                    .findAny()
+                    .orElseThrow();
+            Path moved = Files.copy(export, lake.place("gathered/" + export.getFileName()));
+            lake.refuses("CREATE TABLE gathered AS SELECT 3 id", "already exists");
+            lake.refuses("DROP TABLE gathered", "does not delete it");
+            lake.writeParquet("gathered/0.parquet", "SELECT 1 id");
+            assertThat(lake.session().column("TABLE gathered")).containsExactlyInAnyOrder(1, 2);
+
+            lake.execute("CREATE TABLE added AS SELECT 1 id");
+            Files.move(moved, lake.place("added/" + export.getFileName()));
+            lake.refuses("TABLE added", "rename it if its rows belong to the table");
+
+            Files.write(export, new byte[0]);
+            lake.writeParquet("today/0.parquet", "SELECT 1 id");
+            lake.refuses("TABLE today", "has no bytes");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "s3"})
+    void theInsideOfAnIcebergTableIsNotReadAsParquet(String store) throws IOException {
+        try (var lake = Warehouse.attach("inside", "iceberg", store)) {
+            lake.execute("CREATE TABLE t WITH (partitioning = ARRAY['p']) AS SELECT 1 x, 2 p");
+            for (String place : List.of("/t", "/t/data")) {
+                lake.refuses(
+                        "CREATE CATALOG mistaken USING parquet WITH (location = '%s'%s)"
+                                .formatted(lake.location() + place, store.equals("s3") ? keys(s3.endpoint()) : ""),
+                        "cannot be read as plain Parquet");
+            }
+        }
+    }
+
+    @Test
+    void aFieldWithSignsInItsNameIsKeptOrRefusedBeforeAnythingIsWritten() throws IOException {
+        String create = "CREATE TABLE t AS SELECT CAST(ROW(7) AS row(\"price (eur)\" integer)) r";
+        try (var iceberg = Warehouse.attach("signs", "iceberg", "disk");
+                var parquet = Warehouse.attach("signs", "parquet", "disk")) {
+            iceberg.execute(create);
+            assertThat(iceberg.session().column("SELECT r.\"price (eur)\" FROM t"))
+                    .containsExactly(7);
+            parquet.refuses(create, "has a field named 'price (eur)'");
+            assertThat(parquet.files()).isEmpty();
+        }
+    }
+
+    /** Starts a statement that reads {@link #HELD_ROW}, and returns once it waits for that row. */
+    private static CompletableFuture<Void> held(String statement) {
+        relay.hold();
+        var running = CompletableFuture.runAsync(
+                () -> {
+                    try (Sql writer = cluster.connect(0)) {
+                        writer.execute(statement);
+                    }
+                },
+                Thread::startVirtualThread);
+        Await.until("the statement waits for its row", () -> running.isDone() || relay.isHolding());
+        assertThat(running).isNotDone();
+        return running;
+    }
+
+    private static CompletableFuture<Void> heldAfterWriting(Warehouse lake, String write) {
+        var running = held(write + " SELECT orderkey x FROM tpch.\"sf0.2\".orders UNION ALL " + HELD_ROW);
+        Await.until(
+                "a file is being written",
+                () -> !filesIn(lake.folder().resolve("t/data")).isEmpty());
+        return running;
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))
+                    .toList();
+        }
+    }
+
+    private static String keys(String endpoint) {
+        return ", \"s3.endpoint\" = '%s', \"s3.aws-access-key\" = '%s', \"s3.aws-secret-key\" = '%s'"
+                .formatted(endpoint, S3Server.ACCESS_KEY, S3Server.SECRET_KEY);
+    }
+}
