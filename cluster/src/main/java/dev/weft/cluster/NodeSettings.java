@@ -33,6 +33,11 @@ public record NodeSettings(
         return new Builder(directory, gateways, port);
     }
 
+    /** Whether a node with these settings, on this machine, finds itself among the gateways. */
+    public boolean describeAGateway() {
+        return NodeLocation.of(this).gateway();
+    }
+
     public static final class Builder {
         private final Path directory;
         private final List<Address> gateways;

@@ -4,7 +4,7 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** A thread that repeats a step, with a pause after each, until it is closed. A step that fails is logged. */
+/** A thread that repeats a step, with a pause after each, until it is closed. A step that fails in any way is logged. */
 public final class BackgroundLoop implements Registration {
     private static final Logger log = Logger.get(BackgroundLoop.class);
 
@@ -30,7 +30,7 @@ public final class BackgroundLoop implements Registration {
         while (!closed) {
             try {
                 step.run();
-            } catch (RuntimeException | OutOfMemoryError e) {
+            } catch (RuntimeException | Error e) {
                 if (!closed) {
                     log.error(e, "A step of %s failed", thread.getName());
                 }

@@ -86,8 +86,7 @@ public record Transaction(
     public byte[] encode() {
         byte[] json = Json.toBytes(this);
         if (json.length > BYTES_MAX) {
-            throw new ClusterException("A change to the catalog may take %d KB, and this takes %d KB"
-                    .formatted(BYTES_MAX >> 10, json.length >> 10));
+            throw new TransactionTooLarge(json.length, BYTES_MAX);
         }
         return json;
     }

@@ -33,7 +33,7 @@ public final class Dispatcher {
         }
         try {
             return handler.handle(request);
-        } catch (Exception | AssertionError | OutOfMemoryError e) {
+        } catch (Exception | Error e) {
             if (e instanceof NullPointerException || e instanceof IndexOutOfBoundsException || e instanceof Error) {
                 log.error(e, "The handler of %s failed", request.name());
             }

@@ -90,7 +90,7 @@ final class Node implements AutoCloseable {
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         if (cluster.self().gateway()) {
-            own(new CronRunner(cluster.catalog(), training, CatalogQuota::checked));
+            own(new CronRunner(cluster, training, CatalogQuota::checked));
         }
         monitor.serving(
                 new NodeMetrics(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));

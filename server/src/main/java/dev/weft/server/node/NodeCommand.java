@@ -66,7 +66,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private SecurityOptions securityOptions;
 
-    @Option(names = "--dedicated", description = "For a gateway: store and compute nothing.")
+    @Option(names = "--dedicated", description = "For a gateway: store and compute nothing. Workers ignore it.")
     private boolean dedicated;
 
     @Option(
@@ -86,11 +86,19 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Such as dev.weft=DEBUG,io.trino=INFO.")
     private Map<String, Level> logLevels = new HashMap<>();
 
+    /** The launcher asks this before it sizes the heap, which is larger on a dedicated gateway. */
+    @Option(names = "--print-role", hidden = true)
+    private boolean printRole;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (printRole) {
+            System.out.println(settings().build().describeAGateway() ? "gateway" : "worker");
+            return 0;
+        }
         var resources =
                 new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
-        NodeSettings settings = settings(resources);
+        NodeSettings settings = settings().cores(resources.threads()).memoryBytes(resources.memoryBytes()).build();
         PrintStream terminal = System.err;
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
@@ -114,7 +122,7 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private NodeSettings settings(NodeResources resources) {
+    private NodeSettings.Builder settings() {
         int usualPort = port != null ? port : Gateway.DEFAULT_PORT;
         List<Address> addresses =
                 gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
@@ -127,9 +135,6 @@ public final class NodeCommand implements Callable<Integer> {
                 .rack(rack)
                 .computes(!dedicated)
                 .encrypt(securityOptions.encrypt())
-                .cores(resources.threads())
-                .memoryBytes(resources.memoryBytes())
-                .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile))
-                .build();
+                .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile));
     }
 }

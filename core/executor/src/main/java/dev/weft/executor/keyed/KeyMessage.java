@@ -61,7 +61,7 @@ record KeyMessage(
     }
 
     int length() {
-        return Math.toIntExact(bytes(kind, count, width));
+        return BlockMessage.checkedLength(bytes(kind, count, width));
     }
 
     long[] keys() {

@@ -245,7 +245,7 @@ final class ComputeThread {
         Matrix values = read(readyOperation.pass(), accesses.getFirst());
         Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
         MemoryPool.Block block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
-        int length = Math.toIntExact(MatrixCodec.encode(values, gate, effort, block.memory()));
+        int length = BlockMessage.checkedLength(MatrixCodec.encode(values, gate, effort, block.memory()));
         block.trim(length);
         int row = readyOperation.operation().rows().from();
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));

@@ -23,7 +23,6 @@ final class LinkProtocol {
 
     private static final int RUN_ID_BYTES_MAX = 256;
     private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
-    private static final int MESSAGE_BYTES_MAX = 1 << 30;
 
     /** @param onward the nodes to which the receiver must pass the message */
     record Envelope(BlockMessage message, List<Integer> onward) {}
@@ -109,7 +108,7 @@ final class LinkProtocol {
         int transfer = header.getInt();
         int row = header.getInt();
         int checksum = header.getInt();
-        if (length < 0 || length > MESSAGE_BYTES_MAX || hops < 0 || hops > nodeCount) {
+        if (length < 0 || length > BlockMessage.LENGTH_MAX || hops < 0 || hops > nodeCount) {
             throw new IOException("A malformed message header");
         }
         fill(header.clear().limit(hops * Integer.BYTES));

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino;
 
+import dev.weft.cluster.membership.SqlReadiness;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -158,13 +159,13 @@ public final class SqlEngine implements AutoCloseable {
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();
         NodeTrouble.Part.QUERIES.publish(node.membership(), engine::trouble);
-        LiveNodes.announce(node.membership());
+        SqlReadiness.announce(node.membership());
         return engine;
     }
 
     /** Whether a member is alive and has finished starting, so that statements use it. Only a gateway can tell. */
     public static boolean isServing(Membership membership, String nodeId) {
-        return LiveNodes.isServing(membership, nodeId);
+        return SqlReadiness.isReady(membership, nodeId);
     }
 
     /** Why queries cannot run on this node, if they cannot. */

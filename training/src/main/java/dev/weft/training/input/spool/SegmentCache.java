@@ -74,7 +74,8 @@ final class SegmentCache {
     private Entry entry(Key key, Supplier<Segment> loader) {
         return entries.computeIfAbsent(key, _ -> {
             Entry entry = new Entry();
-            entry.segment.completeAsync(loader, Thread::startVirtualThread);
+            // Sorting a large segment on a virtual thread would keep a small node's only carrier thread from its calls.
+            entry.segment.completeAsync(loader, Thread.ofPlatform().daemon().name("segment-load")::start);
             return entry;
         });
     }

@@ -37,6 +37,7 @@ public final class Agents implements AutoCloseable {
     private final long memoryBytes;
     private final BlockExecutor executor;
     private final CoreSpeedProbe coreSpeedProbe;
+    private final BackgroundStarts starts = new BackgroundStarts();
     private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
     private final Map<Long, Long> bytesByJob = new ConcurrentHashMap<>();
 
@@ -62,7 +63,7 @@ public final class Agents implements AutoCloseable {
         this.coreSpeedProbe = new CoreSpeedProbe(threads, byJob::isEmpty);
         cluster.rpc().handle(JobCalls.START, packed -> {
             AttemptAssignment assignment = packed.unpack();
-            return start(assignment, assignment.model().program());
+            return starts.ask(assignment.run(), () -> start(assignment, assignment.model().program()));
         });
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());

@@ -104,6 +104,9 @@ final class VersionSaver implements AutoCloseable {
         } catch (RuntimeException e) {
             LOG.warn(e, "Could not save a version");
             reporter.failedHere(Kind.UNEXPECTED, e.toString());
+        } catch (Error e) {
+            reporter.failedHere(Kind.UNEXPECTED, e.toString());
+            throw e;
         } finally {
             close();
         }

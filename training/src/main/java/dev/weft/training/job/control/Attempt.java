@@ -26,6 +26,11 @@ final class Attempt {
     /** A node that is silent for this long has failed, since agents report at least every two seconds. */
     private static final long SILENCE_MILLIS = 10_000;
 
+    private static final long REPORT_GAP_MILLIS_MAX = 3_000;
+
+    /** A node that keeps reporting, but for this long answers no call, is cut off in one direction. */
+    private static final long UNCALLABLE_MILLIS = 8_000;
+
     /** How long to gather reports after a failure, before deciding who caused it. */
     private static final long INQUEST_MILLIS = 300;
 
@@ -61,12 +66,22 @@ final class Attempt {
         long finished;
         long heardAt;
         long upAt;
+        /** Since when the node has been heard without a gap. */
+        long steadySince;
+        /** When the driver last failed to call it. */
+        long uncallableAt = Long.MIN_VALUE;
 
         Node(NodeProcessId worker, long finished, long heardAt) {
             this.worker = worker;
             this.finished = finished;
             this.heardAt = heardAt;
             this.upAt = heardAt;
+            this.steadySince = heardAt;
+        }
+
+        void heard(long now) {
+            steadySince = now - heardAt > REPORT_GAP_MILLIS_MAX ? now : steadySince;
+            heardAt = now;
         }
     }
 
@@ -126,6 +141,8 @@ final class Attempt {
         switch (event) {
             case DriverEvent.Reported(var report) -> hear(report, now);
             case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
+            case DriverEvent.NodeStarting(var _, var node) -> nodes.get(node).heard(now);
+            case DriverEvent.CallUnanswered(var _, var node, long millis) -> missCall(nodes.get(node), millis, now);
             case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
@@ -145,7 +162,7 @@ final class Attempt {
 
     private void hear(ProgressReport report, long now) {
         Node node = nodes.get(report.node());
-        node.heardAt = now;
+        node.heard(now);
         for (IterationLoss loss : report.losses()) {
             if (loss.iteration() > grantPolicy.committed()) {
                 losses.put(loss.iteration(), loss);
@@ -173,6 +190,14 @@ final class Attempt {
             spoolPrefetch.consumed(grantPolicy.finished());
         }
         report.failure().ifPresent(reported -> hearOfFailure(node, reported, now));
+    }
+
+    /** A node that stands still answers no call either, but is silent too, and gets its grace from {@link #watch}. */
+    private void missCall(Node node, long unansweredMillis, long now) {
+        node.uncallableAt = now;
+        if (Math.min(unansweredMillis, node.heardAt - node.steadySince) >= UNCALLABLE_MILLIS && now - node.heardAt <= REPORT_GAP_MILLIS_MAX) {
+            lose(node, "does not answer calls, though its own get through", now);
+        }
     }
 
     private void hearOfFailure(Node node, NodeFailure reported, long now) {
@@ -205,7 +230,7 @@ final class Attempt {
                 && !isValidating()
                 && now - Math.max(progressAt, forgivenAt)
                         > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
-            fail(NodeFailure.of(Kind.CLUSTER, waitingFor()), now);
+            fail(NodeFailure.of(Kind.CLUSTER, waitingFor(now)), now);
         }
     }
 
@@ -223,7 +248,7 @@ final class Attempt {
 
     /** Restarts the timers after the driver itself was held up, when the nodes' silence means nothing. */
     void forgiveSilence(long now) {
-        nodes.values().forEach(node -> node.heardAt = now);
+        nodes.values().forEach(node -> node.heard(now));
         forgivenAt = now;
     }
 
@@ -425,7 +450,7 @@ final class Attempt {
                 > Math.max(
                         NOTICEABLE_MILLIS,
                         3 * Math.min(iterationMillis(), SLOWDOWN_MAX * openedAttempt.iterationMillis()))) {
-            stall = stall.or(() -> Optional.of(waitingFor()));
+            stall = stall.or(() -> Optional.of(waitingFor(now)));
         }
         if (isRestoring()) {
             stall = stall.or(() ->
@@ -447,7 +472,13 @@ final class Attempt {
         return Math.max((long) grantPolicy.iterationMillis(), openedAttempt.iterationMillis());
     }
 
-    private String waitingFor() {
+    private String waitingFor(long now) {
+        Optional<Node> uncallable = nodes.values().stream()
+                .filter(node -> node.uncallableAt > now - SILENCE_MILLIS)
+                .findFirst();
+        if (uncallable.isPresent()) {
+            return "Waiting for %s to answer".formatted(uncallable.get().worker.name());
+        }
         if (grantPolicy.granted() > grantPolicy.finished()) {
             Node slowest = nodes.values().stream()
                     .filter(node -> node.finished == grantPolicy.finished())

@@ -1,5 +1,6 @@
 package dev.weft.training.job.control;
 
+import dev.weft.cluster.catalog.TransactionTooLarge;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.RemoteFailure;
@@ -34,7 +35,7 @@ public record Diagnosis(Outlook outlook, String reason) {
     public static final int RECURRENCES_MAX = 5;
 
     private static final List<Class<? extends Throwable>> REFUSALS =
-            List.of(ModelException.class, FeedException.class, EncodingException.class, ProgramException.class);
+            List.of(ModelException.class, FeedException.class, EncodingException.class, ProgramException.class, TransactionTooLarge.class);
 
     private static final List<Class<? extends Throwable>> FAULTS_OF_THE_CLUSTER = List.of(
             ClusterException.class,
@@ -47,7 +48,7 @@ public record Diagnosis(Outlook outlook, String reason) {
 
     public static Diagnosis of(Throwable failure) {
         String reason = failure.getMessage() == null ? failure.toString() : failure.getMessage();
-        if (failure instanceof StackOverflowError) {
+        if (isAny(failure, List.of(StackOverflowError.class))) {
             return new Diagnosis(Outlook.FINAL, "The model's query or program is nested too deeply");
         }
         if (isAny(failure, REFUSALS)) {

@@ -43,7 +43,7 @@ public sealed interface DriverEvent {
     /**
      * A setback for which the cluster is not to blame, as far as anyone can tell. A few in a row end the job.
      *
-     * @param setback {@code NotOpened}, {@code NotFed}, {@code NotCommitted} or {@code NotEnded}
+     * @param setback the event that would have come otherwise, such as {@code NotFed}
      */
     record Suspect(DriverEvent setback, String reason) implements DriverEvent {}
 
@@ -62,8 +62,14 @@ public sealed interface DriverEvent {
         }
     }
 
-    /** A node refused its work, has forgotten it, or cannot be called. */
+    /** A node refused its work, or has forgotten it. */
     record NodeDroppedOut(long attempt, String node, String reason) implements InAttempt {}
+
+    /** A node answers, but cannot report yet, because it is still binding the program. */
+    record NodeStarting(long attempt, String node) implements InAttempt {}
+
+    /** The driver has tried to call a node for so long, and goes on trying. */
+    record CallUnanswered(long attempt, String node, long forMillis) implements InAttempt {}
 
     record Fed(long attempt, Spool spool) implements InAttempt {}
 

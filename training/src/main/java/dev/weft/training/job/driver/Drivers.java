@@ -152,7 +152,10 @@ public final class Drivers implements AutoCloseable {
                 changes.drainPermits();
                 try {
                     tick();
-                } catch (RuntimeException | StackOverflowError | LinkageError | AssertionError e) {
+                } catch (OutOfMemoryError e) {
+                    // This ends the node.
+                    throw e;
+                } catch (RuntimeException | Error e) {
                     LOG.error(e, "The drivers failed, and start afresh");
                     drivers.values().forEach(Driver::close);
                 }

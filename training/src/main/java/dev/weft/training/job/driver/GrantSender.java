@@ -1,7 +1,9 @@
 package dev.weft.training.job.driver;
 
+import dev.weft.training.job.protocol.JobCalls.StartAnswer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -37,8 +39,6 @@ import java.util.stream.Stream;
 final class GrantSender implements AutoCloseable {
     private static final Logger LOG = Logger.get(GrantSender.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration UNANSWERED_MAX = Duration.ofSeconds(14);
-    private static final int TRIES_MIN = 3;
 
     private interface Interruptible {
         void run() throws InterruptedException;
@@ -55,6 +55,9 @@ final class GrantSender implements AutoCloseable {
     private final LongFunction<Optional<Plan>> newShares;
     private final LatestValue<Grant> grants = new LatestValue<>();
     private final List<Thread> threads = new ArrayList<>();
+
+    /** However many nodes refuse an attempt, that is one failure. */
+    private final AtomicBoolean refused = new AtomicBoolean();
 
     /** @param newShares asked about the first iteration of each grant, before any node hears of it */
     GrantSender(
@@ -128,9 +131,14 @@ final class GrantSender implements AutoCloseable {
     }
 
     private void deliver(Peer node, Route route) throws InterruptedException {
-        String reason = "has lost its share of the job";
+        long attempt = assignment.run().attempt();
+        Function<String, DriverEvent> droppedOut = reason -> new DriverEvent.NodeDroppedOut(attempt, node.id(), reason);
         try {
-            boolean accepted = callUntilAnswered(node, JobCalls.START, packed);
+            StartAnswer answer;
+            while ((answer = callUntilAnswered(node, JobCalls.START, packed)) == StartAnswer.STARTING) {
+                events.accept(new DriverEvent.NodeStarting(attempt, node.id()));
+            }
+            boolean accepted = answer == StartAnswer.STARTED;
             while (accepted) {
                 LeasedGrant leasedGrant = route.grants.take();
                 List<Change> changes = Stream.generate(route.changes::poll)
@@ -141,32 +149,24 @@ final class GrantSender implements AutoCloseable {
                         JobCalls.GRANT,
                         new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
             }
+            events.accept(droppedOut.apply("has lost its share of the job"));
         } catch (RemoteFailure e) {
-            reason = "refuses its share of the job: " + e.getMessage();
-        } catch (Unreachable _) {
-            reason = "does not answer the calls of the leading gateway, at " + node.address();
+            Diagnosis diagnosis = Diagnosis.of(e);
+            DriverEvent refusal = droppedOut.apply("refuses its share of the job: " + diagnosis.reason());
+            boolean suspect = diagnosis.outlook() != Diagnosis.Outlook.PASSING && refused.compareAndSet(false, true);
+            events.accept(suspect ? new DriverEvent.Suspect(refusal, diagnosis.reason()) : refusal);
         }
-        events.accept(new DriverEvent.NodeDroppedOut(assignment.run().attempt(), node.id(), reason));
     }
 
-    /**
-     * Repeats a call until it is answered. The state machine gives up on a node that is silent, but it cannot know of one
-     * whose own calls get through.
-     *
-     * @throws Unreachable if there is no answer for as long as a node that stands still is waited for
-     */
-    private <Q> boolean callUntilAnswered(Peer node, Endpoint<Q, Boolean> endpoint, Q request)
-            throws InterruptedException {
-        Deadline patience = Deadline.after(UNANSWERED_MAX, cluster.clock());
-        for (int tries = 1; ; tries++) {
+    /** Repeats a call until it is answered. Only the state machine gives up on a node, which ends in an interrupt. */
+    private <Q, R> R callUntilAnswered(Peer node, Endpoint<Q, R> endpoint, Q request) throws InterruptedException {
+        long since = cluster.clock().millis();
+        while (true) {
             try {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
-            } catch (Unreachable e) {
-                // A single try can outlast the patience if this gateway itself stood still.
-                if (patience.passed() && tries >= TRIES_MIN) {
-                    throw e;
-                }
+            } catch (Unreachable _) {
                 cluster.clock().sleep(JobCalls.RETRY_DELAY);
+                events.accept(new DriverEvent.CallUnanswered(assignment.run().attempt(), node.id(), cluster.clock().millis() - since));
             }
         }
     }

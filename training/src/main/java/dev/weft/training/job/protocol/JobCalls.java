@@ -4,11 +4,17 @@ import dev.weft.cluster.rpc.Endpoint;
 import java.time.Duration;
 
 public final class JobCalls {
-    /**
-     * The driver starts an agent. The answer is false if the agent has seen a later attempt, or the end of this one.
-     */
-    public static final Endpoint<AttemptAssignment.Packed, Boolean> START =
-            new Endpoint<>("job.start", AttemptAssignment.Packed.class, Boolean.class);
+    public enum StartAnswer {
+        STARTED,
+        /** The node is still binding the program, and the driver is to ask again. */
+        STARTING,
+        /** The node has seen a later attempt, or the end of this one. */
+        OUTDATED
+    }
+
+    /** The driver starts an agent. */
+    public static final Endpoint<AttemptAssignment.Packed, StartAnswer> START =
+            new Endpoint<>("job.start", AttemptAssignment.Packed.class, StartAnswer.class);
 
     /** The driver gives an agent a grant. The answer is false if the agent does not have the run. */
     public static final Endpoint<LeasedGrant, Boolean> GRANT =

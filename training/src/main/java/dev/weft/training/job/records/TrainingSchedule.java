@@ -18,10 +18,15 @@ import java.util.Optional;
  *
  * @param order as of when the schedule was set
  * @param due the next time, or one that has come and has not been dealt with
+ * @param lateBecause why a time that has come has no job yet, once that has lasted some seconds
  */
 public record TrainingSchedule(
-        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Occurrence> last) {
+        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Occurrence> last, Optional<String> lateBecause) {
     private static final String PREFIX = "schedule/";
+
+    public TrainingSchedule {
+        lateBecause = lateBecause == null ? Optional.empty() : lateBecause;
+    }
 
     /** What became of a time that came: a job, or the reason why there is none. */
     public record Occurrence(Instant due, Optional<Long> job, Optional<String> skippedBecause) {}
@@ -37,7 +42,7 @@ public record TrainingSchedule(
                     "A schedule trains FOR n ITERATIONS, FOR n EPOCHS or FOR INTERVAL; a version is reached only once");
         }
         var schedule = new TrainingSchedule(
-                model.name(), timetable, order, timetable.after(order.receivedAt()), Optional.empty());
+                model.name(), timetable, order, timetable.after(order.receivedAt()), Optional.empty(), Optional.empty());
         return Transaction.on(snapshot)
                 .requireUnchanged(Models.key(model.name()))
                 .put(key(model.name()), schedule)
@@ -68,8 +73,18 @@ public record TrainingSchedule(
     /** Whether this is still the model's schedule, and its time has not been dealt with. */
     public boolean standsIn(Snapshot snapshot) {
         return snapshot.get(key(model), TrainingSchedule.class)
-                .filter(this::equals)
+                .filter(recorded -> isSameOrderAs(recorded) && recorded.due.equals(due))
                 .isPresent();
+    }
+
+    /** Whether both come from one {@code SET SCHEDULE}, whatever has become of their times. */
+    public boolean isSameOrderAs(TrainingSchedule other) {
+        return model.equals(other.model) && timetable.equals(other.timetable) && order.equals(other.order);
+    }
+
+    /** Notes why the run has not started yet. Its time stays due. */
+    public Transaction delayed(Snapshot snapshot, String reason) {
+        return replace(Transaction.on(snapshot), new TrainingSchedule(model, timetable, order, due, last, Optional.of(reason))).build();
     }
 
     /** Notes that the run has started, in the transaction that records its job. */
@@ -87,13 +102,15 @@ public record TrainingSchedule(
 
     /** Moves the schedule on to its next time. Times that have passed meanwhile are not made up for. */
     private Transaction.Builder advance(Transaction.Builder transaction, Occurrence occurrence, Instant now) {
+        Instant next = timetable.after(now.isAfter(due) ? now : due);
+        return replace(transaction, new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence), Optional.empty()));
+    }
+
+    private Transaction.Builder replace(Transaction.Builder transaction, TrainingSchedule successor) {
         if (!standsIn(transaction.snapshot())) {
             throw new FencedException("The schedule of model '%s' has moved on".formatted(model));
         }
-        Instant next = timetable.after(now.isAfter(due) ? now : due);
-        return transaction
-                .requireUnchanged(key(model))
-                .put(key(model), new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence)));
+        return transaction.requireUnchanged(key(model)).put(key(model), successor);
     }
 
     static String key(String model) {

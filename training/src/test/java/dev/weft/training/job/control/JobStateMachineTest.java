@@ -242,6 +242,50 @@ final class JobStateMachineTest {
     }
 
     @Test
+    void aNodeThatReportsButCannotBeCalledIsNamedAndLeftOut() {
+        World world = new World(3, ENDLESS);
+        world.runFor(2_000);
+        NodeProcessId walledOff = world.alive.getLast();
+        world.iterationMillis = 1_000_000;
+        world.runFor(5_200);
+        world.tell(new DriverEvent.CallUnanswered(1, walledOff.id(), 5_200));
+        assertThat(world.status().stalledBecause()).contains("Waiting for node 2 to answer");
+
+        world.runFor(5_200);
+        world.tell(new DriverEvent.CallUnanswered(1, walledOff.id(), 10_400));
+        world.runFor(1_000);
+        assertThat(world.crew).hasSize(2).doesNotContain(walledOff);
+    }
+
+    @Test
+    void aNodeThatMissedItsCallsWhileItStoodStillIsNotTakenForCutOff() {
+        World world = new World(3, ENDLESS);
+        world.commitMillis = 2_000;
+        world.iterationMillis = 1_000;
+        world.runUntil(() -> world.commits.size() == 3);
+        world.runFor(50_000);
+        world.frozen.add(world.alive.getLast());
+        world.runFor(10_000);
+        world.frozen.clear();
+        world.runFor(400);
+        world.tell(new DriverEvent.CallUnanswered(1, world.alive.getLast().id(), 10_400));
+        world.runFor(1_000);
+        assertThat(world.attempt).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeThatBindsTheProgramForLongHasNotFallenSilent() {
+        World world = new World(3, ENDLESS);
+        NodeProcessId cold = world.alive.getLast();
+        world.frozen.add(cold);
+        while (world.now < 30_000) {
+            world.runFor(2_000);
+            world.tell(new DriverEvent.NodeStarting(1, cold.id()));
+        }
+        assertThat(world.attempt).isEqualTo(1);
+    }
+
+    @Test
     void ofAnAvalancheOfBrokenLinksOnlyTheFirstCostsANode() {
         World world = new World(5, ENDLESS);
         world.runFor(1_000);

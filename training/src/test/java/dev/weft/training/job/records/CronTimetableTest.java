@@ -2,6 +2,10 @@ package dev.weft.training.job.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.stream.Stream;
+import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -18,8 +22,37 @@ final class CronTimetableTest {
     }
 
     @Test
-    void anHourThatNeverComesDoesNotFire() {
-        assertThat(SMALL_HOURS.after(Instant.parse("2027-03-27T12:00:00Z"))).isEqualTo("2027-03-29T00:30:00Z");
+    void anHourThatComesTwiceFiresOnceAlsoAfterALateStart() {
+        assertThat(SMALL_HOURS.after(Instant.parse("2027-10-31T00:30:05Z"))).isEqualTo("2027-11-01T01:30:00Z");
+        assertThat(SMALL_HOURS.after(Instant.parse("2027-10-31T01:10:00Z"))).isEqualTo("2027-11-01T01:30:00Z");
+    }
+
+    @Test
+    void eachOfTwoTimesInAnHourThatComesTwiceFiresOnce() {
+        var twice = new CronTimetable("15,30 2 * * *", "Europe/Berlin");
+        assertThat(Stream.iterate(Instant.parse("2027-10-30T12:00:00Z"), twice::after).skip(1).limit(3).map(Instant::toString))
+                .containsExactly("2027-10-31T00:15:00Z", "2027-10-31T00:30:00Z", "2027-11-01T01:15:00Z");
+    }
+
+    @Test
+    void aTimeThatNeverComesFiresWhenTheClocksJumpOverIt() {
+        Instant jump = SMALL_HOURS.after(Instant.parse("2027-03-27T12:00:00Z"));
+        assertThat(jump).isEqualTo("2027-03-28T01:00:00Z");
+        assertThat(SMALL_HOURS.after(jump)).isEqualTo("2027-03-29T00:30:00Z");
+    }
+
+    @Test
+    void aNightlyTimeFiresOnceOnEveryDayOfTheYearInEveryKindOfZone() {
+        for (String name : List.of("Europe/Berlin", "America/Santiago", "Australia/Lord_Howe", "Antarctica/Troll")) {
+            ZoneId zone = ZoneId.of(name);
+            for (String cron : List.of("0 0 * * *", "45 1 * * *", "15 2 * * *", "30 2 * * *", "0 3 * * *", "30 23 * * *")) {
+                Instant time = LocalDate.of(2027, 1, 1).atStartOfDay(zone).toInstant().minusSeconds(10);
+                for (int day = 1; day <= 365; day++) {
+                    time = new CronTimetable(cron, name).after(time.plusSeconds(5));
+                    assertThat(time.atZone(zone).getDayOfYear()).as("'%s' in %s", cron, name).isEqualTo(day);
+                }
+            }
+        }
     }
 
     @Test
@@ -27,7 +60,7 @@ final class CronTimetableTest {
         Instant due = Instant.parse("2027-01-01T01:30:00Z");
         var trainRequest =
                 new TrainRequest(new TrainRequest.For(Duration.ofHours(8)), 0, 0, false, "ann", "query", Instant.EPOCH);
-        var schedule = new TrainingSchedule("late", SMALL_HOURS, trainRequest, due, Optional.empty());
+        var schedule = new TrainingSchedule("late", SMALL_HOURS, trainRequest, due, Optional.empty(), Optional.empty());
         assertThat(schedule.orderAt(due.plus(Duration.ofHours(3))).map(TrainRequest::extent))
                 .contains(new TrainRequest.For(Duration.ofHours(5)));
         assertThat(schedule.orderAt(due.plus(Duration.ofHours(8)))).isEmpty();

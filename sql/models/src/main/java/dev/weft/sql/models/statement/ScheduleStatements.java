@@ -31,7 +31,8 @@ record ScheduleStatements(Catalog catalog, Access access) {
             new ColumnMetadata("next_run", TIMESTAMP_TZ_MILLIS),
             new ColumnMetadata("last_run", TIMESTAMP_TZ_MILLIS),
             new ColumnMetadata("last_job_id", BIGINT),
-            new ColumnMetadata("skipped_because", VARCHAR));
+            new ColumnMetadata("skipped_because", VARCHAR),
+ new ColumnMetadata("late_because", VARCHAR));
 
     List<List<Object>> set(ModelStatement.SetSchedule set, Context context) {
         if (set.train().options().containsKey("wait")) {
@@ -69,7 +70,8 @@ record ScheduleStatements(Catalog catalog, Access access) {
                 schedule.last().flatMap(TrainingSchedule.Occurrence::job).orElse(null),
                 schedule.last()
                         .flatMap(TrainingSchedule.Occurrence::skippedBecause)
-                        .orElse(null));
+                        .orElse(null),
+                schedule.lateBecause().orElse(null));
     }
 
     private static String describe(TrainRequest.Extent extent) {

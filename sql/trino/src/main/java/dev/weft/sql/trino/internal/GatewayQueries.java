@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.internal;
 
+import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.inject.Inject;
@@ -150,6 +151,9 @@ public final class GatewayQueries implements InternalQueries {
                 return work.apply(session, parsed);
             } catch (StackOverflowError e) {
                 throw new TrinoException(NOT_SUPPORTED, "The query, with its views, is nested too deeply", e);
+            } catch (OutOfMemoryError e) {
+                // An analysis changes nothing, so only its query need fail.
+                throw new TrinoException(EXCEEDED_LOCAL_MEMORY_LIMIT, "The query, with its views, is too large to analyse", e);
             } finally {
                 metadata.cleanupQuery(session);
                 transactions.asyncAbort(transaction);

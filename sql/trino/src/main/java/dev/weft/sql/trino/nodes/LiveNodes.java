@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.nodes;
 
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
@@ -31,7 +32,6 @@ import java.util.stream.Collectors;
 
 /** Trino's list of nodes on a gateway: the live members whose engines have said that they are up. */
 public final class LiveNodes implements InternalNodeManager {
-    private static final String REPORT = "sql";
     private static final int MANY_IS_ONE_IN = 4;
     private static final Duration LOOK_GAP = Duration.ofMillis(100);
 
@@ -53,18 +53,6 @@ public final class LiveNodes implements InternalNodeManager {
         this.node = node;
         this.listenerSettings = listenerSettings;
         refreshNodes(true);
-    }
-
-    /** Tells the gateways that this node's engine is up. A member is alive some seconds before its engine is. */
-    public static void announce(Membership membership) {
-        membership.publish(REPORT, () -> true);
-    }
-
-    public static boolean isServing(Membership membership, String nodeId) {
-        return membership
-                .lastReport(nodeId)
-                .filter(last -> last.reports().containsKey(REPORT))
-                .isPresent();
     }
 
     /** An id that tells one run of a node's process from the next. It is empty while the node takes no tasks. */
@@ -118,7 +106,7 @@ public final class LiveNodes implements InternalNodeManager {
             }
             Optional<NodeReport> lastReport = node.membership()
                     .lastReport(member.id())
-                    .filter(last -> last.reports().containsKey(REPORT));
+                    .filter(SqlReadiness::isAnnouncedIn);
             lastReport.ifPresent(last -> boots.put(member.id(), last.bootId()));
             (lastReport.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active)
                     .add(toTrino(member));

@@ -1,0 +1,21 @@
+package dev.weft.cluster.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+final class BackgroundLoopTest {
+    @Test
+    void anErrorInAStepDoesNotEndTheLoop() throws InterruptedException {
+        CountDownLatch steps = new CountDownLatch(2);
+        try (var _ = BackgroundLoop.start("overflowing", () -> Duration.ofMillis(10), () -> {
+            steps.countDown();
+            throw new StackOverflowError();
+        })) {
+            assertThat(steps.await(1, TimeUnit.MINUTES)).isTrue();
+        }
+    }
+}
