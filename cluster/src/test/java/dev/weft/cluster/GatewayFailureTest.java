@@ -5,6 +5,7 @@ import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
@@ -44,6 +45,12 @@ final class GatewayFailureTest {
         leader = cluster.awaitLeaderAmong(0, 1, 2);
         second = (leader + 1) % 3;
         third = (leader + 2) % 3;
+    }
+
+    @Test
+    void aGatewayThatCannotRunSqlYetHandsTheLeadToOneThatCan() {
+        SqlReadiness.announce(cluster.node(third).membership());
+        TestCluster.await("the gateway that runs SQL leads", () -> cluster.catalog(third).isLeader());
     }
 
     @AfterEach
