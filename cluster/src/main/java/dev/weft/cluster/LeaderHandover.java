@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -23,16 +24,23 @@ final class LeaderHandover implements AutoCloseable {
     /** Commits wait while a handover is tried, so one that fails is not repeated at once. */
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(10);
 
+    /** Gateways that start together get their engines up within moments of each other, which is worth no handover. */
+    private static final Duration SQL_PATIENCE = Duration.ofSeconds(3);
+
     private final RaftCatalog catalog;
     private final Membership membership;
     private final BackgroundLoop loop;
     private Deadline nextTry = Deadline.after(Duration.ZERO);
     private int tries;
+    private Deadline sqlDue = Deadline.after(SQL_PATIENCE);
 
     LeaderHandover(RaftCatalog catalog, Membership membership) {
         this.catalog = catalog;
         this.membership = membership;
-        loop = BackgroundLoop.start("leader-handover", () -> PERIOD, this::handOverIfNeeded);
+        loop = BackgroundLoop.start("leader-handover", () -> PERIOD, () -> {
+            handOverIfNeeded();
+            handOverIfWithoutSql();
+        });
     }
 
     /**
@@ -48,21 +56,37 @@ final class LeaderHandover implements AutoCloseable {
         if (trouble.isEmpty() || !catalog.isLeader() || !nextTry.passed()) {
             return;
         }
-        List<Member> successors = membership.alive().stream()
-                .filter(member -> member.gateway() && troubleOf(member).isEmpty())
-                .toList();
-        if (successors.isEmpty()) {
+        handOver(membership.alive().stream().filter(member -> troubleOf(member).isEmpty()).toList(), trouble.get().description());
+    }
+
+    private void handOver(List<Member> candidates, String reason) {
+        List<Member> successors = candidates.stream().filter(Member::gateway).toList();
+        if (successors.isEmpty() || !nextTry.passed()) {
             return;
         }
         Member successor = successors.get(tries++ % successors.size());
         nextTry = Deadline.after(RETRY_PAUSE);
         LOG.warn(
                 "This gateway hands the lead to %s, because %s",
-                successor.address(), trouble.get().description());
+                successor.address(), reason);
         try {
             catalog.handLeadTo(successor.address());
         } catch (ClusterException e) {
             LOG.warn("%s did not take the lead: %s", successor.address(), e.getMessage());
+        }
+    }
+
+    /** Jobs cannot sample, and schedules do not fire, under a leader whose SQL engine is not up yet. */
+    private void handOverIfWithoutSql() {
+        List<Member> ready = catalog.isLeader() && !SqlReadiness.isReady(membership, membership.self().id())
+                ? membership.alive().stream()
+                        .filter(member -> member.gateway() && SqlReadiness.isReady(membership, member.id()) && troubleOf(member).isEmpty())
+                        .toList()
+                : List.of();
+        if (ready.isEmpty()) {
+            sqlDue = Deadline.after(SQL_PATIENCE);
+        } else if (sqlDue.passed()) {
+            handOver(ready, "it cannot run SQL yet");
         }
     }
 

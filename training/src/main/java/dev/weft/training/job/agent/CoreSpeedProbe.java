@@ -47,7 +47,7 @@ final class CoreSpeedProbe implements AutoCloseable {
 
     private double meanOfAllCores(Supplier<Double> reading) {
         List<CompletableFuture<Double>> cores = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        reading, Thread.ofPlatform().daemon().name("core-speed-probe")::start))
+                        reading, task -> Thread.ofPlatform().daemon().name("core-speed-probe").start(task)))
                 .limit(threads)
                 .toList();
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
