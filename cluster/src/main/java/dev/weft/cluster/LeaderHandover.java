@@ -1,12 +1,12 @@
 package dev.weft.cluster;
 
-import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.raft.RaftCatalog;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -56,7 +56,11 @@ final class LeaderHandover implements AutoCloseable {
         if (trouble.isEmpty() || !catalog.isLeader() || !nextTry.passed()) {
             return;
         }
-        handOver(membership.alive().stream().filter(member -> troubleOf(member).isEmpty()).toList(), trouble.get().description());
+        handOver(
+                membership.alive().stream()
+                        .filter(member -> troubleOf(member).isEmpty())
+                        .toList(),
+                trouble.get().description());
     }
 
     private void handOver(List<Member> candidates, String reason) {
@@ -66,9 +70,7 @@ final class LeaderHandover implements AutoCloseable {
         }
         Member successor = successors.get(tries++ % successors.size());
         nextTry = Deadline.after(RETRY_PAUSE);
-        LOG.warn(
-                "This gateway hands the lead to %s, because %s",
-                successor.address(), reason);
+        LOG.warn("This gateway hands the lead to %s, because %s", successor.address(), reason);
         try {
             catalog.handLeadTo(successor.address());
         } catch (ClusterException e) {
@@ -78,9 +80,12 @@ final class LeaderHandover implements AutoCloseable {
 
     /** Jobs cannot sample, and schedules do not fire, under a leader whose SQL engine is not up yet. */
     private void handOverIfWithoutSql() {
-        List<Member> ready = catalog.isLeader() && !SqlReadiness.isReady(membership, membership.self().id())
+        List<Member> ready = catalog.isLeader()
+                        && !SqlReadiness.isReady(membership, membership.self().id())
                 ? membership.alive().stream()
-                        .filter(member -> member.gateway() && SqlReadiness.isReady(membership, member.id()) && troubleOf(member).isEmpty())
+                        .filter(member -> member.gateway()
+                                && SqlReadiness.isReady(membership, member.id())
+                                && troubleOf(member).isEmpty())
                         .toList()
                 : List.of();
         if (ready.isEmpty()) {

@@ -5,12 +5,12 @@ import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.SqlReadiness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -50,7 +50,8 @@ final class GatewayFailureTest {
     @Test
     void aGatewayThatCannotRunSqlYetHandsTheLeadToOneThatCan() {
         SqlReadiness.announce(cluster.node(third).membership());
-        TestCluster.await("the gateway that runs SQL leads", () -> cluster.catalog(third).isLeader());
+        TestCluster.await(
+                "the gateway that runs SQL leads", () -> cluster.catalog(third).isLeader());
     }
 
     @AfterEach

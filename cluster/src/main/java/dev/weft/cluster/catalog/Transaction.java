@@ -2,7 +2,6 @@ package dev.weft.cluster.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -98,7 +98,10 @@ public final class NodeCommand implements Callable<Integer> {
         }
         var resources =
                 new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
-        NodeSettings settings = settings().cores(resources.threads()).memoryBytes(resources.memoryBytes()).build();
+        NodeSettings settings = settings()
+                .cores(resources.threads())
+                .memoryBytes(resources.memoryBytes())
+                .build();
         PrintStream terminal = System.err;
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);

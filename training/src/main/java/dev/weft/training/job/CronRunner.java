@@ -1,12 +1,11 @@
 package dev.weft.training.job;
 
-import dev.weft.cluster.catalog.Transaction;
-import java.util.function.UnaryOperator;
 import com.google.common.base.Ascii;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.records.FencedException;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -58,8 +58,9 @@ public final class CronRunner implements AutoCloseable {
 
     private void tick() {
         firingByModel.values().removeIf(firing -> !firing.thread.isAlive());
-        List<TrainingSchedule> all =
-                cluster.catalog().isLeader() ? TrainingSchedule.all(cluster.catalog().latest()) : List.of();
+        List<TrainingSchedule> all = cluster.catalog().isLeader()
+                ? TrainingSchedule.all(cluster.catalog().latest())
+                : List.of();
         Map<String, TrainingSchedule> byModel =
                 all.stream().collect(Collectors.toMap(TrainingSchedule::model, Function.identity()));
         firingByModel.forEach((model, firing) -> {
@@ -78,7 +79,8 @@ public final class CronRunner implements AutoCloseable {
     /** The work on one time of one schedule, which ends when that has a job or a reason why it has none. */
     private final class Firing {
         private final TrainingSchedule schedule;
-        private final Thread thread = Thread.ofPlatform().daemon().name("job-schedule").unstarted(this::run);
+        private final Thread thread =
+                Thread.ofPlatform().daemon().name("job-schedule").unstarted(this::run);
         private Deadline nextExplanation = Deadline.after(NOTICEABLY_LATE);
         private volatile String lateBecause = "The model is being checked, or the rows of its source are being counted";
         private int suspectFailures;
@@ -94,7 +96,9 @@ public final class CronRunner implements AutoCloseable {
 
         private void run() {
             try {
-                for (long millis = TICK.toMillis(); !tryToFire(); millis = Math.min(2 * millis, RETRY_PAUSE_MAX.toMillis())) {
+                for (long millis = TICK.toMillis();
+                        !tryToFire();
+                        millis = Math.min(2 * millis, RETRY_PAUSE_MAX.toMillis())) {
                     Thread.sleep(millis);
                 }
             } catch (InterruptedException _) {

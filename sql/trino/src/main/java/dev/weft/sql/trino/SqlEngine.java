@@ -1,11 +1,11 @@
 package dev.weft.sql.trino;
 
-import dev.weft.cluster.membership.SqlReadiness;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.EngineObjects;
 import dev.weft.sql.spi.Extension;

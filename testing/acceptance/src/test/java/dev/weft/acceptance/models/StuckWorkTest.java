@@ -100,7 +100,9 @@ final class StuckWorkTest {
         assertThat(awaitInSchedule("heavy", LATE_BECAUSE)).contains("being counted");
 
         sql.execute("ALTER MODEL light SET SCHEDULE '* * * * * *' FOR 1 ITERATION");
-        Await.until("the other schedule has run", () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'light'") > 0);
+        Await.until(
+                "the other schedule has run",
+                () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'light'") > 0);
         sql.execute("ALTER MODEL light DROP SCHEDULE");
         sql.execute("ALTER MODEL heavy DROP SCHEDULE");
         awaitNoScan();
@@ -108,24 +110,28 @@ final class StuckWorkTest {
 
     @Test
     void aSourceThatHasGrownTooDeepSkipsItsOwnRunsOnly() {
-        int views = 12;
+        int views = 40;
         for (int view = 0; view <= views; view++) {
             sql.execute("CREATE VIEW v%d AS SELECT * FROM examples".formatted(view));
         }
         create("deep", "", "SELECT * FROM v0");
         for (int view = 0; view < views; view++) {
-            sql.execute("CREATE OR REPLACE VIEW v%d AS SELECT * FROM v%d".formatted(view, view + 1) + " UNION ALL SELECT 1, 1, 1".repeat(100));
+            sql.execute("CREATE OR REPLACE VIEW v%d AS SELECT * FROM v%d".formatted(view, view + 1)
+                    + " UNION ALL SELECT 1, 1, 1".repeat(100));
         }
         assertThat(reasonForSkipping("deep", "FOR 1 ITERATION")).contains("nested too deeply");
 
         create("shallow", "", "SELECT * FROM examples");
         sql.execute("ALTER MODEL shallow SET SCHEDULE '* * * * * *' FOR 1 ITERATION");
-        Await.until("the other schedule has run", () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'shallow'") > 0);
+        Await.until(
+                "the other schedule has run",
+                () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'shallow'") > 0);
         sql.execute("ALTER MODEL shallow DROP SCHEDULE");
     }
 
     private static void create(String model, String options, String source) {
-        sql.execute("CREATE MODEL %s WITH (label = 'y', id = 'id', hidden = ARRAY[4]%s) AS %s".formatted(model, options, source));
+        sql.execute("CREATE MODEL %s WITH (label = 'y', id = 'id', hidden = ARRAY[4]%s) AS %s"
+                .formatted(model, options, source));
     }
 
     private static void createWithEndlessSource(String model) {

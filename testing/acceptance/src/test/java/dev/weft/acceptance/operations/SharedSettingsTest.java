@@ -29,7 +29,14 @@ final class SharedSettingsTest {
 
     private String flagsOfNodeAt(int port, Path settings) {
         return Distribution.weft(
-                        List.of("node", "--config", settings.toString(), "--dir", folder.resolve("node").toString(), "--port", String.valueOf(port)),
+                        List.of(
+                                "node",
+                                "--config",
+                                settings.toString(),
+                                "--dir",
+                                folder.resolve("node").toString(),
+                                "--port",
+                                String.valueOf(port)),
                         Map.of("WEFT_JAVA_OPTS", "-XX:+PrintCommandLineFlags -version"))
                 .out();
     }

@@ -63,7 +63,8 @@ public final class Agents implements AutoCloseable {
         this.coreSpeedProbe = new CoreSpeedProbe(threads, byJob::isEmpty);
         cluster.rpc().handle(JobCalls.START, packed -> {
             AttemptAssignment assignment = packed.unpack();
-            return starts.ask(assignment.run(), () -> start(assignment, assignment.model().program()));
+            return starts.ask(
+                    assignment.run(), () -> start(assignment, assignment.model().program()));
         });
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());

@@ -47,7 +47,11 @@ final class CoreSpeedProbe implements AutoCloseable {
 
     private double meanOfAllCores(Supplier<Double> reading) {
         List<CompletableFuture<Double>> cores = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        reading, task -> Thread.ofPlatform().daemon().name("core-speed-probe").start(task)))
+                        reading,
+                        task -> Thread.ofPlatform()
+                                .daemon()
+                                .name("core-speed-probe")
+                                .start(task)))
                 .limit(threads)
                 .toList();
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();

@@ -195,7 +195,8 @@ final class Attempt {
     /** A node that stands still answers no call either, but is silent too, and gets its grace from {@link #watch}. */
     private void missCall(Node node, long unansweredMillis, long now) {
         node.uncallableAt = now;
-        if (Math.min(unansweredMillis, node.heardAt - node.steadySince) >= UNCALLABLE_MILLIS && now - node.heardAt <= REPORT_GAP_MILLIS_MAX) {
+        if (Math.min(unansweredMillis, node.heardAt - node.steadySince) >= UNCALLABLE_MILLIS
+                && now - node.heardAt <= REPORT_GAP_MILLIS_MAX) {
             lose(node, "does not answer calls, though its own get through", now);
         }
     }

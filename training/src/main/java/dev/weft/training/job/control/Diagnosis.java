@@ -1,8 +1,8 @@
 package dev.weft.training.job.control;
 
-import dev.weft.cluster.catalog.TransactionTooLarge;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.TransactionTooLarge;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.executor.ScratchException;
 import dev.weft.language.ProgramException;
@@ -34,8 +34,12 @@ public record Diagnosis(Outlook outlook, String reason) {
     /** After so many failures in a row that are not the cluster's, the work is given up. */
     public static final int RECURRENCES_MAX = 5;
 
-    private static final List<Class<? extends Throwable>> REFUSALS =
-            List.of(ModelException.class, FeedException.class, EncodingException.class, ProgramException.class, TransactionTooLarge.class);
+    private static final List<Class<? extends Throwable>> REFUSALS = List.of(
+            ModelException.class,
+            FeedException.class,
+            EncodingException.class,
+            ProgramException.class,
+            TransactionTooLarge.class);
 
     private static final List<Class<? extends Throwable>> FAULTS_OF_THE_CLUSTER = List.of(
             ClusterException.class,

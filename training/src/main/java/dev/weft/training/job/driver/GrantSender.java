@@ -1,8 +1,5 @@
 package dev.weft.training.job.driver;
 
-import dev.weft.training.job.protocol.JobCalls.StartAnswer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
@@ -18,6 +15,7 @@ import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.Grant;
 import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.JobCalls.StartAnswer;
 import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.LeasedGrant.Change;
 import io.airlift.log.Logger;
@@ -28,7 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -166,7 +166,8 @@ final class GrantSender implements AutoCloseable {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
             } catch (Unreachable _) {
                 cluster.clock().sleep(JobCalls.RETRY_DELAY);
-                events.accept(new DriverEvent.CallUnanswered(assignment.run().attempt(), node.id(), cluster.clock().millis() - since));
+                events.accept(new DriverEvent.CallUnanswered(
+                        assignment.run().attempt(), node.id(), cluster.clock().millis() - since));
             }
         }
     }

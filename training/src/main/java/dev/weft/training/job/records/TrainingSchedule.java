@@ -21,7 +21,12 @@ import java.util.Optional;
  * @param lateBecause why a time that has come has no job yet, once that has lasted some seconds
  */
 public record TrainingSchedule(
-        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Occurrence> last, Optional<String> lateBecause) {
+        String model,
+        CronTimetable timetable,
+        TrainRequest order,
+        Instant due,
+        Optional<Occurrence> last,
+        Optional<String> lateBecause) {
     private static final String PREFIX = "schedule/";
 
     public TrainingSchedule {
@@ -42,7 +47,12 @@ public record TrainingSchedule(
                     "A schedule trains FOR n ITERATIONS, FOR n EPOCHS or FOR INTERVAL; a version is reached only once");
         }
         var schedule = new TrainingSchedule(
-                model.name(), timetable, order, timetable.after(order.receivedAt()), Optional.empty(), Optional.empty());
+                model.name(),
+                timetable,
+                order,
+                timetable.after(order.receivedAt()),
+                Optional.empty(),
+                Optional.empty());
         return Transaction.on(snapshot)
                 .requireUnchanged(Models.key(model.name()))
                 .put(key(model.name()), schedule)
@@ -84,7 +94,10 @@ public record TrainingSchedule(
 
     /** Notes why the run has not started yet. Its time stays due. */
     public Transaction delayed(Snapshot snapshot, String reason) {
-        return replace(Transaction.on(snapshot), new TrainingSchedule(model, timetable, order, due, last, Optional.of(reason))).build();
+        return replace(
+                        Transaction.on(snapshot),
+                        new TrainingSchedule(model, timetable, order, due, last, Optional.of(reason)))
+                .build();
     }
 
     /** Notes that the run has started, in the transaction that records its job. */
@@ -103,7 +116,9 @@ public record TrainingSchedule(
     /** Moves the schedule on to its next time. Times that have passed meanwhile are not made up for. */
     private Transaction.Builder advance(Transaction.Builder transaction, Occurrence occurrence, Instant now) {
         Instant next = timetable.after(now.isAfter(due) ? now : due);
-        return replace(transaction, new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence), Optional.empty()));
+        return replace(
+                transaction,
+                new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence), Optional.empty()));
     }
 
     private Transaction.Builder replace(Transaction.Builder transaction, TrainingSchedule successor) {

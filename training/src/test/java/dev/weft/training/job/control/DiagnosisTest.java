@@ -17,17 +17,29 @@ final class DiagnosisTest {
     @Test
     void aFailureIsJudgedByItsTypeOnWhicheverNodeItWasThrown() {
         Map.<Throwable, Outlook>of(
-                        ModelException.invalid("the node is down"), Outlook.FINAL,
-                        new FeedException("division by zero"), Outlook.FINAL,
-                        new StackOverflowError(), Outlook.FINAL,
-                        new ClusterException("File 7 is lost"), Outlook.PASSING,
-                        new UncheckedIOException(new IOException("no space")), Outlook.PASSING,
-                        new ScratchException("a page came back damaged", null), Outlook.PASSING,
-                        new NullPointerException(), Outlook.SUSPECT,
-                        new NoClassDefFoundError(), Outlook.SUSPECT)
+                        ModelException.invalid("the node is down"),
+                        Outlook.FINAL,
+                        new FeedException("division by zero"),
+                        Outlook.FINAL,
+                        new StackOverflowError(),
+                        Outlook.FINAL,
+                        new ClusterException("File 7 is lost"),
+                        Outlook.PASSING,
+                        new UncheckedIOException(new IOException("no space")),
+                        Outlook.PASSING,
+                        new ScratchException("a page came back damaged", null),
+                        Outlook.PASSING,
+                        new NullPointerException(),
+                        Outlook.SUSPECT,
+                        new NoClassDefFoundError(),
+                        Outlook.SUSPECT)
                 .forEach((failure, outlook) -> {
-                    assertThat(Diagnosis.of(failure).outlook()).as("%s", failure).isEqualTo(outlook);
-                    assertThat(Diagnosis.of(RemoteFailure.of(failure)).outlook()).as("%s, on another node", failure).isEqualTo(outlook);
+                    assertThat(Diagnosis.of(failure).outlook())
+                            .as("%s", failure)
+                            .isEqualTo(outlook);
+                    assertThat(Diagnosis.of(RemoteFailure.of(failure)).outlook())
+                            .as("%s, on another node", failure)
+                            .isEqualTo(outlook);
                 });
     }
 }

@@ -2,13 +2,13 @@ package dev.weft.training.job.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.LocalDate;
-import java.time.ZoneId;
-import java.util.stream.Stream;
-import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class CronTimetableTest {
@@ -30,7 +30,10 @@ final class CronTimetableTest {
     @Test
     void eachOfTwoTimesInAnHourThatComesTwiceFiresOnce() {
         var twice = new CronTimetable("15,30 2 * * *", "Europe/Berlin");
-        assertThat(Stream.iterate(Instant.parse("2027-10-30T12:00:00Z"), twice::after).skip(1).limit(3).map(Instant::toString))
+        assertThat(Stream.iterate(Instant.parse("2027-10-30T12:00:00Z"), twice::after)
+                        .skip(1)
+                        .limit(3)
+                        .map(Instant::toString))
                 .containsExactly("2027-10-31T00:15:00Z", "2027-10-31T00:30:00Z", "2027-11-01T01:15:00Z");
     }
 
@@ -45,11 +48,15 @@ final class CronTimetableTest {
     void aNightlyTimeFiresOnceOnEveryDayOfTheYearInEveryKindOfZone() {
         for (String name : List.of("Europe/Berlin", "America/Santiago", "Australia/Lord_Howe", "Antarctica/Troll")) {
             ZoneId zone = ZoneId.of(name);
-            for (String cron : List.of("0 0 * * *", "45 1 * * *", "15 2 * * *", "30 2 * * *", "0 3 * * *", "30 23 * * *")) {
-                Instant time = LocalDate.of(2027, 1, 1).atStartOfDay(zone).toInstant().minusSeconds(10);
+            for (String cron :
+                    List.of("0 0 * * *", "45 1 * * *", "15 2 * * *", "30 2 * * *", "0 3 * * *", "30 23 * * *")) {
+                Instant time =
+                        LocalDate.of(2027, 1, 1).atStartOfDay(zone).toInstant().minusSeconds(10);
                 for (int day = 1; day <= 365; day++) {
                     time = new CronTimetable(cron, name).after(time.plusSeconds(5));
-                    assertThat(time.atZone(zone).getDayOfYear()).as("'%s' in %s", cron, name).isEqualTo(day);
+                    assertThat(time.atZone(zone).getDayOfYear())
+                            .as("'%s' in %s", cron, name)
+                            .isEqualTo(day);
                 }
             }
         }

@@ -32,7 +32,7 @@ record ScheduleStatements(Catalog catalog, Access access) {
             new ColumnMetadata("last_run", TIMESTAMP_TZ_MILLIS),
             new ColumnMetadata("last_job_id", BIGINT),
             new ColumnMetadata("skipped_because", VARCHAR),
- new ColumnMetadata("late_because", VARCHAR));
+            new ColumnMetadata("late_because", VARCHAR));
 
     List<List<Object>> set(ModelStatement.SetSchedule set, Context context) {
         if (set.train().options().containsKey("wait")) {

@@ -153,7 +153,8 @@ public final class GatewayQueries implements InternalQueries {
                 throw new TrinoException(NOT_SUPPORTED, "The query, with its views, is nested too deeply", e);
             } catch (OutOfMemoryError e) {
                 // An analysis changes nothing, so only its query need fail.
-                throw new TrinoException(EXCEEDED_LOCAL_MEMORY_LIMIT, "The query, with its views, is too large to analyse", e);
+                throw new TrinoException(
+                        EXCEEDED_LOCAL_MEMORY_LIMIT, "The query, with its views, is too large to analyse", e);
             } finally {
                 metadata.cleanupQuery(session);
                 transactions.asyncAbort(transaction);

@@ -1,14 +1,13 @@
 package dev.weft.sql.trino.nodes;
 
-import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeReport;
 import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import io.trino.node.AllNodes;
@@ -104,9 +103,8 @@ public final class LiveNodes implements InternalNodeManager {
             if (member.id().equals(self.id()) || (self.computes() && !member.computes())) {
                 continue;
             }
-            Optional<NodeReport> lastReport = node.membership()
-                    .lastReport(member.id())
-                    .filter(SqlReadiness::isAnnouncedIn);
+            Optional<NodeReport> lastReport =
+                    node.membership().lastReport(member.id()).filter(SqlReadiness::isAnnouncedIn);
             lastReport.ifPresent(last -> boots.put(member.id(), last.bootId()));
             (lastReport.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active)
                     .add(toTrino(member));
