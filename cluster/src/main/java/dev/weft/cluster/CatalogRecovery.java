@@ -1,7 +1,9 @@
 package dev.weft.cluster;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.raft.RaftCatalog;
+import dev.weft.cluster.raft.RecoveryAnswer;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Peer;
@@ -9,11 +11,15 @@ import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.SocketRpc;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The operator's command for gateways that cannot prove that they know every committed change. */
 public final class CatalogRecovery {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
     private CatalogRecovery() {}
 
     /**
@@ -21,29 +27,43 @@ public final class CatalogRecovery {
      * running, if need be on empty disks. Changes that only the absent gateways or lost disks held are lost.
      *
      * @return a line to print for each gateway
-     * @throws ClusterException if none answers
+     * @throws ClusterException if that changed nothing
      */
     public static List<String> force(List<Address> gateways, Secret secret, boolean encrypt) {
         try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
-            List<String> lines = new ArrayList<>();
-            boolean anyAnswered = false;
-            for (Address gateway : gateways) {
-                try {
-                    lines.add(force(rpc, gateway));
-                    anyAnswered = true;
-                } catch (RpcException e) {
-                    lines.add(e.getMessage());
-                }
-            }
-            if (!anyAnswered) {
-                throw new ClusterException("No gateway was told. " + String.join(". ", lines));
+            Map<Address, String> failures = new ConcurrentHashMap<>();
+            tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.TAKE_BACK, null, TIMEOUT));
+            Map<Address, RecoveryAnswer> answers =
+                    tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.RECOVER, null, TIMEOUT));
+            List<String> lines = gateways.stream()
+                    .map(gateway -> answers.containsKey(gateway)
+                            ? gateway + " " + answers.get(gateway).description()
+                            : failures.get(gateway))
+                    .toList();
+            if (answers.values().stream().noneMatch(RecoveryAnswer::changed)) {
+                throw new ClusterException((answers.isEmpty() ? "No gateway was told. " : "Nothing was recovered. ")
+                        + String.join(". ", lines));
             }
             return lines;
         }
     }
 
-    private static String force(SocketRpc rpc, Address gateway) {
-        String reason = rpc.call(Peer.at(gateway), RaftCatalog.FORCE, null, Duration.ofSeconds(3));
-        return gateway + (reason == null ? " was not waiting" : " will go on, although " + reason);
+    /** Calls, all at once, the gateways that have not failed yet. */
+    private static <A> Map<Address, A> tell(
+            List<Address> gateways, Map<Address, String> failures, Function<Address, A> call) {
+        return FanOut.ask(
+                gateways.stream()
+                        .filter(gateway -> !failures.containsKey(gateway))
+                        .toList(),
+                Function.identity(),
+                gateway -> {
+                    try {
+                        return call.apply(gateway);
+                    } catch (RpcException e) {
+                        failures.put(gateway, e.getMessage());
+                        throw e;
+                    }
+                },
+                Thread::startVirtualThread);
     }
 }

@@ -1,10 +1,13 @@
 package dev.weft.cluster;
 
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.base.WaitLogger;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
@@ -18,6 +21,7 @@ import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Unreachable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Makes a starting node a member. It waits for the gateways for as long as it takes, unless most of them refuse this
@@ -28,6 +32,7 @@ final class ClusterJoiner {
     private static final Endpoint<Void, String> CLUSTER_ID = new Endpoint<>("cluster.id", Void.class, String.class);
     private static final Endpoint<Void, String> BOOT_ID = new Endpoint<>("cluster.boot", Void.class, String.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REJOIN_PERIOD = Duration.ofSeconds(1);
 
     private final Identity identity;
     private final String bootId;
@@ -78,12 +83,46 @@ final class ClusterJoiner {
         Transaction joining;
         do {
             snapshot = catalog.snapshot(Member.key(self.id()), MembershipRules.addressKey(self.address()));
+            Member.in(snapshot, self.id()).ifPresent(this::checkKeepsVote);
             Member.in(snapshot, self.id())
                     .filter(known -> !known.address().equals(self.address()))
                     .ifPresent(this::checkGone);
             joining = MembershipRules.join(snapshot, self);
         } while (!joining.writesNothing() && !catalog.commit(joining).committed());
         catalog.follow(Member.PREFIX);
+    }
+
+    /** A gateway that came back as a worker would leave its vote with an address at which there is no node to drain. */
+    private void checkKeepsVote(Member known) {
+        if (known.gateway() && !self.gateway()) {
+            throw new ClusterException(
+                    "This directory is that of the gateway %s, but this node, at %s, is not among the gateways %s. Start it at its old address, or first run 'weft drain' on that"
+                            .formatted(known.address(), self.address(), gateways));
+        }
+    }
+
+    /**
+     * Joins again after each recovery, which may have given up this node's joining. A node that has seen itself removed
+     * stays out.
+     */
+    Registration rejoinAfterRecoveries(Catalog catalog) {
+        AtomicReference<Snapshot> seen = new AtomicReference<>(catalog.latest());
+        WaitLogger waitLogger = new WaitLogger();
+        return BackgroundLoop.start("rejoin", () -> REJOIN_PERIOD, () -> {
+            Snapshot latest = catalog.latest();
+            try {
+                if (Lineage.startOf(latest.revision()) > seen.get().revision()
+                        && Member.in(seen.get(), self.id()).isPresent()) {
+                    attempt(catalog);
+                    latest = catalog.snapshot(Member.PREFIX);
+                }
+                if (latest.revision() > seen.get().revision()) {
+                    seen.set(latest);
+                }
+            } catch (ClusterException e) {
+                waitLogger.waiting("This node cannot join the recovered catalog yet. " + e.getMessage());
+            }
+        });
     }
 
     /** A disk may move to another address. A copy of it must not take the place of a node that still runs. */
@@ -104,6 +143,11 @@ final class ClusterJoiner {
     private Transaction found(Snapshot snapshot) {
         Transaction.Builder change = Transaction.on(snapshot).requireAbsent(CLUSTER_KEY);
         if (snapshot.get(CLUSTER_KEY).isEmpty()) {
+            if (!identity.clusterId().isEmpty()) {
+                throw new ClusterException(
+                        "This node's directory belongs to cluster %s, but the gateways' catalog is empty"
+                                .formatted(identity.clusterId()));
+            }
             change.put(CLUSTER_KEY, Identity.randomId());
         }
         return change.build();

@@ -15,7 +15,8 @@ import java.util.Optional;
 
 /**
  * Passes the lead, and with it the jobs' drivers, from a gateway that is in trouble to one that is not. Raft would keep
- * a leader for as long as it sends heartbeats. If every gateway is in trouble, the leader stays.
+ * a leader for as long as it sends heartbeats. If every gateway is in trouble, the leader stays. A gateway that
+ * has been drained passes the lead on too. It may still stand, since its log may be the only one that can win.
  */
 final class LeaderHandover implements AutoCloseable {
     private static final Logger LOG = Logger.get(LeaderHandover.class);
@@ -52,15 +53,17 @@ final class LeaderHandover implements AutoCloseable {
     }
 
     private void handOverIfNeeded() {
-        Optional<NodeTrouble> trouble = troubleOf(membership.self());
-        if (trouble.isEmpty() || !catalog.isLeader() || !nextTry.passed()) {
-            return;
+        if (catalog.leadsThoughRemoved()) {
+            // No node sends it heartbeats, so it cannot tell which of the others are alive.
+            handOver(membership.members(), "it has been drained");
+        } else if (catalog.isLeader()) {
+            troubleOf(membership.self())
+                    .ifPresent(trouble -> handOver(
+                            membership.alive().stream()
+                                    .filter(member -> troubleOf(member).isEmpty())
+                                    .toList(),
+                            trouble.description()));
         }
-        handOver(
-                membership.alive().stream()
-                        .filter(member -> troubleOf(member).isEmpty())
-                        .toList(),
-                trouble.get().description());
     }
 
     private void handOver(List<Member> candidates, String reason) {

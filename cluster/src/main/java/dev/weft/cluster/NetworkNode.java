@@ -15,6 +15,7 @@ import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
+import dev.weft.cluster.raft.Witness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
@@ -70,16 +71,19 @@ final class NetworkNode implements ClusterNode {
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
+                rpc.handle(Witness.TESTIFY, replicated::hear);
                 joiner.join(replicated, () -> replicated.claimVote(settings.gateways()));
                 liveness = startMonitor(replicated);
             } else {
                 RemoteCatalog remote =
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
-                joiner.join(remote, () -> {});
+                Optional<Witness> witness = startWitness(directory.resolve("seen.json"), remote);
+                joiner.join(remote, () -> witness.ifPresent(Witness::testify));
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = workerLiveness.get();
             }
+            parts.register(joiner.rejoinAfterRecoveries(catalog)::close);
             LocalReports reports = new LocalReports(self.id(), bootId);
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
             NodeTrouble.Part.DISK.publish(membership, disk::trouble);
@@ -125,6 +129,22 @@ final class NetworkNode implements ClusterNode {
         // Fall silent before the replica stops, as a killed process does, rather than answer from a closing one.
         parts.register(links::close);
         return replicated;
+    }
+
+    /** Several gateways vouch for each other, but a single one has only its workers. */
+    private Optional<Witness> startWitness(Path file, Catalog remote) {
+        if (settings.gateways().size() > 1) {
+            return Optional.empty();
+        }
+        Witness witness = new Witness(
+                file,
+                settings.gateways().getFirst(),
+                rpc,
+                identity::clusterId,
+                identity.nodeId(),
+                () -> remote.latest().revision());
+        parts.register(witness::close);
+        return Optional.of(witness);
     }
 
     private HeartbeatMonitor startMonitor(RaftCatalog replicated) {

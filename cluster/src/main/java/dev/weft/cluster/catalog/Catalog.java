@@ -1,6 +1,8 @@
 package dev.weft.cluster.catalog;
 
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Registration;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -80,11 +82,15 @@ public interface Catalog {
     /** Sends a transaction until its fate is known, for about half a minute, which covers a gateway's restart. */
     private TransactionOutcome resolve(Transaction transaction) {
         int sendsMax = 6;
+        // One send lasts that long by itself, if it waits for a slow disk.
+        Deadline lastSend = Deadline.after(Duration.ofSeconds(27));
         for (int sends = 1; ; sends++) {
             try {
                 return commit(transaction);
             } catch (CatalogUnavailable e) {
-                if (sends == sendsMax || Thread.currentThread().isInterrupted()) {
+                if (sends == sendsMax
+                        || lastSend.passed()
+                        || Thread.currentThread().isInterrupted()) {
                     throw new CatalogUnavailable.DuringCommit(e);
                 }
             }

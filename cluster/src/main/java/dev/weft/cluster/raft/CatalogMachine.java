@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
@@ -10,52 +11,62 @@ import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 
-/** Feeds Raft's log to the pure state machine, and saves and loads its image. */
+/**
+ * Feeds Raft's log to the pure state machine, and saves and loads its image. Once it is stopped, as by a write that
+ * failed, it applies and confirms nothing more.
+ */
 final class CatalogMachine extends BaseStateMachine {
     /**
      * The first byte of every log entry and saved image. It also stands for the format of the JSON in every kind of
      * record.
      */
-    private static final byte FORMAT = 1;
+    static final byte FORMAT = 1;
 
     private final CatalogState state = new CatalogState();
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final CatalogFolder folder;
+    private final ConfirmedMark mark;
+    private final LongSupplier commitIndex;
     private final Consumer<Snapshot> onSnapshot;
     private final LongConsumer onApplied;
+    private final StateMachineStorage storage = new Images();
     private final Object progress = new Object();
+    private final AtomicReference<String> stopped = new AtomicReference<>();
     private volatile SnapshotInfo latestImage;
+    private volatile boolean writing;
+    private volatile long flushingIndex = RaftLog.INVALID_LOG_INDEX;
+    private volatile Thread logWriter;
 
-    CatalogMachine(Consumer<Snapshot> onSnapshot, LongConsumer onApplied) {
+    CatalogMachine(
+            CatalogFolder folder,
+            ConfirmedMark mark,
+            LongSupplier commitIndex,
+            Consumer<Snapshot> onSnapshot,
+            LongConsumer onApplied) {
+        this.folder = folder;
+        this.mark = mark;
+        this.commitIndex = commitIndex;
         this.onSnapshot = onSnapshot;
         this.onApplied = onApplied;
     }
@@ -64,32 +75,93 @@ final class CatalogMachine extends BaseStateMachine {
         return Message.valueOf(ByteString.copyFrom(new byte[] {FORMAT}).concat(ByteString.copyFrom(transaction)));
     }
 
-    /** Waits until the log has been applied and published up to the index, and tells whether that happened in time. */
-    boolean awaitApplied(long index, Deadline deadline) throws InterruptedException {
+    static void checkFormat(int format) {
+        UnknownFormat.check("The catalog", format, FORMAT);
+    }
+
+    /** The first reason stands. */
+    void stop(String reason) {
+        stopped.compareAndSet(null, reason);
         synchronized (progress) {
-            while (getLastAppliedTermIndex().getIndex() < index && !deadline.passed()) {
+            progress.notifyAll();
+        }
+    }
+
+    Optional<String> whyStopped() {
+        return Optional.ofNullable(stopped.get());
+    }
+
+    LogPosition applied() {
+        return LogPosition.of(getLastAppliedTermIndex());
+    }
+
+    LogPosition confirmed() {
+        return mark.position();
+    }
+
+    /** Whether a write is under way: of the image, of the mark, or of the log beyond what has been flushed. */
+    boolean awaitsDisk(long flushedIndex) {
+        return writing || flushingIndex > flushedIndex;
+    }
+
+    /** The thread on which Ratis writes the log. Ratis does not wait for it when it closes. */
+    Optional<Thread> logWriter() {
+        return Optional.ofNullable(logWriter);
+    }
+
+    /**
+     * Waits until the log has been applied and published up to a committed position, and tells whether that happened in
+     * time. The term counts before the index, since a history that a recovery gave up may be the longer one.
+     */
+    boolean awaitApplied(LogPosition position, Deadline deadline) throws InterruptedException {
+        synchronized (progress) {
+            while (!applied().reaches(position) && !deadline.passed() && stopped.get() == null) {
                 NANOSECONDS.timedWait(progress, deadline.remaining().toNanos());
             }
         }
-        return getLastAppliedTermIndex().getIndex() >= index;
+        return applied().reaches(position);
     }
 
     /** The reply is the outcome as JSON, or null for a transaction too old to judge. */
     @Override
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext context) {
         LogEntryProto entry = context.getLogEntry();
+        if (!mayConfirm(entry.getTerm(), entry.getIndex())) {
+            return CompletableFuture.failedFuture(new IOException("The replica has stopped"));
+        }
         ByteString data = entry.getStateMachineLogEntry().getLogData();
         checkFormat(data.byteAt(0));
         Transaction transaction = Json.read(data.substring(1).toByteArray(), Transaction.class);
         state.enter(entry.getTerm());
         String outcome = Json.write(state.apply(transaction).orElse(null));
-        notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        publish(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
     }
 
-    /** Ratis calls this for every entry, including the one with which each leader opens its term. */
+    /** Ratis calls this for every other entry, such as the one with which each leader opens its term. */
     @Override
     public synchronized void notifyTermIndexUpdated(long term, long index) {
+        if (mayConfirm(term, index)) {
+            publish(term, index);
+        }
+    }
+
+    /** Raises the mark over an entry, and over all that are committed by now, so that they share one write. */
+    private boolean mayConfirm(long term, long index) {
+        if (stopped.get() == null && !mark.position().reaches(new LogPosition(term, index))) {
+            writing = true;
+            try {
+                mark.raiseTo(new LogPosition(term, Math.max(index, commitIndex.getAsLong())));
+            } catch (IOException e) {
+                writeFailed(e);
+            } finally {
+                writing = false;
+            }
+        }
+        return stopped.get() == null;
+    }
+
+    private void publish(long term, long index) {
         state.enter(term);
         onSnapshot.accept(state.snapshot());
         updateLastAppliedTermIndex(term, index);
@@ -99,11 +171,33 @@ final class CatalogMachine extends BaseStateMachine {
         onApplied.accept(index);
     }
 
+    /** Ratis calls this before each sync of the log. An entry is not durable until its segment's name is. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        logWriter = Thread.currentThread();
+        flushingIndex = index;
+        try {
+            folder.syncNewSegments();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** After one failure Ratis refuses every later write to the log, and yet calls itself alive. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        logWriter = Thread.currentThread();
+        writeFailed(cause);
+    }
+
+    private void writeFailed(Throwable cause) {
+        stop("a write to its catalog failed: " + Throwables.getRootCause(cause).getMessage());
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage) throws IOException {
         super.initialize(server, group, raftStorage);
-        Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
-        storage.init(raftStorage);
         reinitialize();
     }
 
@@ -112,10 +206,6 @@ final class CatalogMachine extends BaseStateMachine {
         return storage;
     }
 
-    /**
-     * Returns the image that we remember. Ratis's storage would search its directory at every call while it has no
-     * image, and trip over the first one being saved.
-     */
     @Override
     public SnapshotInfo getLatestSnapshot() {
         return latestImage;
@@ -135,39 +225,63 @@ final class CatalogMachine extends BaseStateMachine {
     }
 
     private void loadImage() throws IOException {
-        SingleFileSnapshotInfo saved = storage.loadLatestSnapshot();
-        if (saved == null) {
+        List<ImageFile> saved = ImageFile.allIn(folder.images());
+        if (saved.isEmpty()) {
             return;
         }
-        Path file = saved.getFile().getPath();
-        // Reading to the end checks gzip's CRC.
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
-            byte[] image = in.readAllBytes();
-            checkFormat(image[0]);
-            state.restore(Json.read(Arrays.copyOfRange(image, 1, image.length), CatalogState.Image.class));
+        ImageFile newest = saved.getFirst();
+        writing = true;
+        try {
+            CatalogState.Image image = newest.read();
+            // Ratis syncs neither an image that it has received, nor the directory that it has moved into place.
+            DurableFiles.sync(newest.path());
+            DurableFiles.sync(folder.images());
+            DurableFiles.sync(folder.images().getParent());
+            latestImage = newest.describe();
+            state.restore(image);
+        } finally {
+            writing = false;
         }
-        DurableFiles.sync(file);
-        DurableFiles.sync(file.getParent());
-        latestImage = saved;
-        notifyTermIndexUpdated(saved.getTerm(), saved.getIndex());
+        notifyTermIndexUpdated(newest.position().term(), newest.position().index());
     }
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        TermIndex last = getLastAppliedTermIndex();
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (OutputStream out = new GZIPOutputStream(bytes)) {
-            out.write(FORMAT);
-            Json.MAPPER.writeValue(out, state.image());
+        if (stopped.get() != null) {
+            return RaftLog.INVALID_LOG_INDEX;
         }
-        Path file = storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-        DurableFiles.replace(file, bytes.toByteArray());
-        FileInfo info = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
-        latestImage = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
-        return last.getIndex();
+        writing = true;
+        try {
+            latestImage =
+                    ImageFile.write(folder.images(), applied(), state.image()).describe();
+        } finally {
+            writing = false;
+        }
+        return latestImage.getIndex();
     }
 
-    private static void checkFormat(int format) {
-        UnknownFormat.check("The catalog", format, FORMAT);
+    /** Ratis's own storage goes by files of digests, and one that a full disk has left empty hides every image from it. */
+    private final class Images implements StateMachineStorage {
+        @Override
+        public SnapshotInfo getLatestSnapshot() {
+            return latestImage;
+        }
+
+        @Override
+        public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+            List<ImageFile> all = ImageFile.allIn(folder.images());
+            for (ImageFile old :
+                    all.stream().skip(policy.getNumSnapshotsRetained()).toList()) {
+                old.delete();
+            }
+        }
+
+        // The folder is ready before Ratis starts, so these methods have nothing to do.
+
+        @Override
+        public void init(RaftStorage raftStorage) {}
+
+        @Override
+        public void format() {}
     }
 }

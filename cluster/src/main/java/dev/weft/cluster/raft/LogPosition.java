@@ -15,6 +15,10 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
         return compareTo(other) >= 0;
     }
 
+    LogPosition max(LogPosition other) {
+        return reaches(other) ? this : other;
+    }
+
     @Override
     public int compareTo(LogPosition other) {
         return Comparator.comparingLong(LogPosition::term)

@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Makes and answers, for one incarnation of a replica, the calls whose answers count towards a majority. Every message
@@ -22,13 +24,16 @@ import java.util.function.BooleanSupplier;
  * the earlier one is superseded.
  */
 final class QuorumCaller {
-    record Stamp(Incarnation sender, List<Incarnation> known) {}
+    /** @param clusterId empty until the sender's disk has belonged to a cluster */
+    record Stamp(String clusterId, Incarnation sender, List<Incarnation> known) {}
 
+    private final Supplier<String> clusterId;
     private final Rpc rpc;
     private final Incarnations incarnations;
     private final Incarnation incarnation;
 
-    QuorumCaller(Address self, Rpc rpc, Incarnations incarnations) {
+    QuorumCaller(Address self, Supplier<String> clusterId, Rpc rpc, Incarnations incarnations) {
+        this.clusterId = clusterId;
         this.rpc = rpc;
         this.incarnations = incarnations;
         this.incarnation = incarnations.begin(self);
@@ -66,11 +71,19 @@ final class QuorumCaller {
         return () -> incarnations.changes() == changes;
     }
 
+    /** Refuses a message from a gateway of another cluster, whose log could otherwise be written over ours. */
+    void checkSameCluster(Stamp stamp) {
+        String ours = clusterId.get();
+        if (!ours.isEmpty() && !stamp.clusterId().isEmpty() && !ours.equals(stamp.clusterId())) {
+            throw new ClusterException("That gateway belongs to another cluster");
+        }
+    }
+
     boolean isSuperseded() {
         return !incarnations.isLatest(incarnation);
     }
 
     private RpcMessage<Stamp> stamped(byte[] message) {
-        return new RpcMessage<>(new Stamp(incarnation, incarnations.all()), ByteBuffer.wrap(message));
+        return new RpcMessage<>(new Stamp(clusterId.get(), incarnation, incarnations.all()), ByteBuffer.wrap(message));
     }
 }

@@ -8,6 +8,7 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
@@ -17,8 +18,10 @@ import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
+import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -34,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,12 +49,17 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
-    /** The operator's command to a waiting gateway. The answer says what it was waiting for, or is null. */
-    public static final Endpoint<Void, String> FORCE = new Endpoint<>("raft.force", Void.class, String.class);
+    /** The operator's two commands to a waiting gateway. All gateways get the first before any gets the second. */
+    public static final Endpoint<Void, Void> TAKE_BACK = new Endpoint<>("raft.take-back", Void.class, Void.class);
 
-    private static final Endpoint<Void, TransactionOutcome> SUBMIT =
-            new Endpoint<>("raft.submit", Void.class, TransactionOutcome.class);
-    private static final Endpoint<Void, Long> READ_INDEX = new Endpoint<>("raft.read-index", Void.class, Long.class);
+    public static final Endpoint<Void, RecoveryAnswer> RECOVER =
+            new Endpoint<>("raft.recover", Void.class, RecoveryAnswer.class);
+
+    private static final Logger log = Logger.get(RaftCatalog.class);
+    private static final Endpoint<String, TransactionOutcome> SUBMIT =
+            new Endpoint<>("raft.submit", String.class, TransactionOutcome.class);
+    private static final Endpoint<Void, LogPosition> LAST_COMMIT =
+            new Endpoint<>("raft.last-commit", Void.class, LogPosition.class);
     private static final Endpoint<Address, Void> ADMIT = new Endpoint<>("raft.admit", Address.class, Void.class);
 
     /**
@@ -59,9 +68,16 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
      */
     private static final Duration LEADER_TIMEOUT = Duration.ofMillis(1500);
 
+    /** How long the leader waits for its disks before it says that they are slow, which is within that time. */
+    private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
+
+    /** How long a commit waits for a leader whose disks are slow. A disk that takes longer counts as failed. */
+    private static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
+
     private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(30);
 
     private final Address self;
+    private final Supplier<String> clusterId;
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
     private final ReplicaSupervisor supervisor;
@@ -69,6 +85,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
+    private Witnesses witnesses;
 
     /**
      * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
@@ -82,6 +99,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             Rpc rpc,
             Executor listenerThread) {
         this.self = self;
+        this.clusterId = clusterId;
         this.rpc = rpc;
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
         this.supervisor = new ReplicaSupervisor(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
@@ -102,14 +120,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 (replica, in) -> replica.takeLead(StartLeaderElectionRequestProto.parseFrom(in))
                         .toByteArray());
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
-        rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
+        rpc.handle(LAST_COMMIT, _ -> confirmedLastCommit());
         rpc.handleWithBytes(
                 SUBMIT,
                 in -> RpcMessage.of(replica()
-                        .submit(in.data().array(), Deadline.after(CatalogRetries.PATIENCE))
+                        .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
-        rpc.handle(FORCE, _ -> force());
+        rpc.handle(TAKE_BACK, _ -> supervisor.takeBackSetAside());
+        rpc.handle(RECOVER, _ -> supervisor.recover());
     }
 
     private interface ReplicaHandler {
@@ -118,12 +137,19 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     /**
      * Serves an endpoint. The replica that does the work also stamps the answer, even if another replica is opened
-     * meanwhile.
+     * meanwhile. The answer of one that has stopped is withheld, since its successor does not know of it.
      */
     private void serve(Endpoint<Stamp, Stamp> endpoint, ReplicaHandler handler) {
         rpc.handleWithBytes(endpoint, request -> {
             Replica replica = replica();
-            return replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
+            if (endpoint != ReplicaStatus.ASK) {
+                replica.quorumCaller().checkSameCluster(request.value());
+            }
+            RpcMessage<Stamp> answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
+            if (replica.whyStopped().isPresent()) {
+                throw ReplicaSupervisor.notAnswering(replica.whyStopped().get());
+            }
+            return answer;
         });
     }
 
@@ -137,24 +163,24 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private Void catchUpWithLeader(Deadline deadline) throws InterruptedException {
         Address leader = requireLeader();
-        long index = leader.equals(self)
-                ? confirmedCommitIndex()
-                : rpc.call(Peer.at(leader), READ_INDEX, null, deadline.remainingUpTo(LEADER_TIMEOUT));
-        if (!replica().awaitApplied(index, deadline)) {
+        LogPosition lastCommit = leader.equals(self)
+                ? confirmedLastCommit()
+                : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(LEADER_TIMEOUT));
+        if (!replica().awaitApplied(lastCommit, deadline)) {
             throw new ClusterException("This gateway is still catching up");
         }
         return null;
     }
 
     /**
-     * Raft's read index: our commit index, once a majority has said, after we read it, that it knows no later term.
+     * Raft's read index: our last commit, once a majority has said, after we read it, that it knows no later term.
      * Ratis has its own, but skips the majority when nothing was committed since the last read, and so lets a replaced
      * leader answer.
      */
-    private long confirmedCommitIndex() {
+    private LogPosition confirmedLastCommit() {
         Replica replica = replica();
         long term = replica.term();
-        long index = replica.commitIndexAsLeaderOf(term)
+        LogPosition lastCommit = replica.lastCommitAsLeaderOf(term)
                 .orElseThrow(() -> new ClusterException("This gateway does not lead"));
         Voters voters = replica.voters();
         Predicate<List<ReplicaStatus>> confirmed = answers -> {
@@ -172,7 +198,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
-        return index;
+        return lastCommit;
     }
 
     /**
@@ -191,25 +217,56 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         }
     }
 
+    /** Waits longer than for a majority, for as long as there are signs that the change only waits for a disk. */
     @Override
     public TransactionOutcome commit(Transaction transaction) {
         byte[] encoded = transaction.encode();
-        Optional<TransactionOutcome> decided = CatalogRetries.repeat(deadline -> {
-            Optional<TransactionOutcome> outcome = submit(encoded, deadline);
-            if (outcome.isPresent()) {
-                publisher.awaitRevision(outcome.get().revision(), deadline);
+        Deadline patience = Deadline.after(SLOW_DISK_PATIENCE);
+        AtomicReference<Deadline> underWayUntil = new AtomicReference<>(Deadline.after(Duration.ZERO));
+        Runnable underWay = () -> underWayUntil.set(Deadline.after(LEADER_TIMEOUT));
+        while (true) {
+            Optional<TransactionOutcome> decided;
+            try {
+                decided =
+                        CatalogRetries.repeat(deadline -> decide(transaction.requestId(), encoded, underWay, deadline));
+            } catch (CatalogUnavailable e) {
+                if (underWayUntil.get().passed()
+                        || patience.passed()
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                continue;
             }
-            return outcome;
-        });
-        return decided.orElseThrow(CatalogState::forgotten);
+            return decided.orElseThrow(CatalogState::forgotten);
+        }
     }
 
-    private Optional<TransactionOutcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+    /** Returns an outcome only once {@link #latest} shows it, since callers look there for what they have committed. */
+    private Optional<TransactionOutcome> decide(String id, byte[] transaction, Runnable underWay, Deadline deadline)
+            throws InterruptedException {
+        Optional<TransactionOutcome> outcome;
+        try {
+            outcome = submit(id, transaction, deadline);
+        } catch (ClusterException e) {
+            if (RemoteFailure.of(e).is(Replica.StillWriting.class)) {
+                underWay.run();
+            }
+            throw e;
+        }
+        if (outcome.isPresent() && !publisher.awaitRevision(outcome.get().revision(), deadline)) {
+            underWay.run();
+            throw new ClusterException("This gateway is still catching up");
+        }
+        return outcome;
+    }
+
+    private Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline)
+            throws InterruptedException {
         Address leader = requireLeader();
         if (leader.equals(self)) {
-            return replica().submit(transaction, Deadline.after(deadline.remainingUpTo(LEADER_TIMEOUT)));
+            return replica().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
         }
-        RpcMessage<Void> request = new RpcMessage<>(null, ByteBuffer.wrap(transaction));
+        RpcMessage<String> request = new RpcMessage<>(id, ByteBuffer.wrap(transaction));
         return Optional.ofNullable(
                 rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(LEADER_TIMEOUT))
                         .value());
@@ -217,7 +274,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     /** The gateway that leads, as far as this one knows. */
     public Optional<Address> leader() {
-        return replica().leader();
+        return supervisor.leader();
     }
 
     /** @throws ClusterException if this gateway does not lead, or the other does not soon after */
@@ -231,11 +288,46 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     private Address requireLeader() {
-        if (!replica().isCaughtUp()) {
-            throw new ClusterException("This gateway is not answering, because "
-                    + supervisor.rejoiner().reason());
+        Optional<String> reason = supervisor.whyNotAnswering();
+        if (reason.isPresent()) {
+            throw ReplicaSupervisor.notAnswering(reason.get());
+        }
+        if (replica().isOnlyVoter() && !witnesses().haveSpoken()) {
+            throw ReplicaSupervisor.notAnswering("it has not yet heard from its workers");
         }
         return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
+    }
+
+    /** On the only gateway, weighs what a worker has seen. Nothing more is read or changed if the catalog lacks it. */
+    public Witness.Sighting hear(Witness.Testimony testimony) throws IOException {
+        Replica replica = replica();
+        if (!replica.isOnlyVoter() || !testimony.clusterId().equals(clusterId.get())) {
+            throw new ClusterException("That node is no witness for this gateway");
+        }
+        Witnesses heard = witnesses();
+        Snapshot latest = latest();
+        if (replica.doubt().isEmpty() && heard.contradicts(testimony, latest)) {
+            String reason =
+                    "node %s has seen changes that its catalog lacks, so its disk is an old copy. Put the newer disk back, or give those changes up with 'weft recover'"
+                            .formatted(testimony.node());
+            log.error("This gateway stops answering, because %s", reason);
+            replica.doubt(reason);
+        }
+        if (replica.doubt().isPresent()) {
+            throw ReplicaSupervisor.notAnswering(replica.doubt().get());
+        }
+        return heard.accept(testimony, latest);
+    }
+
+    /** Every commit on the only gateway comes by here first, so the first call sees just what was on the disk. */
+    private synchronized Witnesses witnesses() {
+        if (!replica().isLeader()) {
+            throw new ClusterException("The gateways have no leader");
+        }
+        if (witnesses == null) {
+            witnesses = new Witnesses(latest());
+        }
+        return witnesses;
     }
 
     /** If the leader does not count this gateway as a voter, asks for the vote of a gateway that has been removed. */
@@ -264,16 +356,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return null;
     }
 
-    private String force() {
-        if (replica().isCaughtUp()) {
-            return null;
-        }
-        Rejoiner rejoiner = supervisor.rejoiner();
-        String reason = rejoiner.reason();
-        rejoiner.force();
-        return reason;
-    }
-
     private Replica replica() {
         return supervisor.replica();
     }
@@ -291,9 +373,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return publisher.onChange(listener);
     }
 
+    /** Whether this gateway leads although it has been drained, which leaves it its vote until it is replaced. */
+    public boolean leadsThoughRemoved() {
+        return supervisor.leads() && MembershipRules.wasRemoved(latest(), self);
+    }
+
+    /** A drained gateway hears no heartbeats and takes every node for dead, so it must not do a leader's work. */
     @Override
     public boolean isLeader() {
-        return supervisor.leads();
+        return supervisor.leads() && !MembershipRules.wasRemoved(latest(), self);
     }
 
     @Override

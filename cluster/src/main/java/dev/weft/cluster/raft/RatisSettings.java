@@ -20,9 +20,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
-    /** The system property by which an operator allows the only copy of the log to be cut short where it is damaged. */
-    static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
-
     /**
      * How many log entries come between two images. Tests lower it, so that images are taken and sent in the midst of
      * their faults.
@@ -38,7 +35,7 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties of(Path directory, boolean onlyCopy) {
+    static RaftProperties of(Path directory) {
         QUIETED.getFirst().setLevel(Level.WARNING);
         QUIETED.getLast().setLevel(Level.SEVERE);
         RaftProperties properties = new RaftProperties();
@@ -70,9 +67,8 @@ final class RatisSettings {
         Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
         // Recording each commit in the log would double the syncs. Followers hear of commits from the transport.
         Log.setLogMetadataEnabled(properties, false);
-        // A log cut short at a torn or damaged entry is just an old disk, which other gateways bring up to date.
-        boolean mayCut = !onlyCopy || Boolean.getBoolean(ACCEPT_DAMAGE);
-        Log.setCorruptionPolicy(properties, mayCut ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION);
+        // CatalogFolder has dealt with any damage before Ratis reads the log.
+        Log.setCorruptionPolicy(properties, CorruptionPolicy.EXCEPTION);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));

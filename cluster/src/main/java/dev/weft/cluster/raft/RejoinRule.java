@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  *
  * <p><b>From everyone</b>. Every election and commit reached a majority; if only a minority of the disks have
  * forgotten, someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old
- * disks cannot be counted, but empty ones can, and with too many of those we refuse.
+ * disks cannot be counted, but empty ones can, and with too many of those we refuse. We also refuse if a
+ * gateway knows of a commit that no log reaches.
  */
 final class RejoinRule {
     private RejoinRule() {}
@@ -68,11 +69,18 @@ final class RejoinRule {
             return new Bound(term, newest.last(), false);
         }
         if (forced && heard.size() >= majority) {
-            return new Bound(term, newest.last(), true);
+            // An empty log would found a new cluster, to which none of the nodes' folders belong.
+            return newest.last().equals(LogPosition.NONE)
+                    ? new Wait("none of the gateways that answer has a catalog")
+                    : new Bound(term, newest.last(), true);
         }
         if (newest.last().equals(LogPosition.NONE)
                 && all.stream().anyMatch(one -> !one.voters().equals(voters))) {
             return new Wait("the gateways were started with different lists of gateways");
+        }
+        if (voters.size() == 1 && heard.isEmpty()) {
+            return new Wait("the cluster's only gateway was at %s, which does not answer"
+                    .formatted(voters.iterator().next()));
         }
         if (heard.size() < voters.size()) {
             List<String> absent = voters.stream()
@@ -88,6 +96,9 @@ final class RejoinRule {
                 || all.stream().anyMatch(one -> !one.clusterId().isEmpty());
         if (founded && heard.stream().filter(ReplicaStatus::blank).count() >= majority) {
             return new Wait("a majority of the gateways have lost their disks, so committed changes may be lost");
+        }
+        if (heard.stream().anyMatch(one -> !newest.last().reaches(one.confirmed()))) {
+            return new Wait("the gateways' logs are damaged, and none of them has every confirmed change");
         }
         return new Bound(term, newest.last(), true);
     }

@@ -11,8 +11,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
@@ -31,6 +35,9 @@ final class Rejoiner {
      */
     private final Deadline earlierElectionsOver = Deadline.after(RatisTransport.ELECTION_WINDOW.plusMillis(500));
 
+    /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
+    private final Lock stepping = new ReentrantLock(true);
+
     private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
     private volatile String reason = "it has only just started";
 
@@ -41,11 +48,25 @@ final class Rejoiner {
     }
 
     /**
-     * Lets the replica go on without proof, as {@code weft recover} asks. The permission is for the situation that the
-     * operator saw, so it soon lapses.
+     * Lets the replica go on without proof, as {@code weft recover} asks, if that is possible now. The permission is for
+     * the situation that the operator saw, so it soon lapses, and one that could not be used is not kept at all.
      */
-    void force() {
-        forcedUntil = Deadline.after(Duration.ofSeconds(15));
+    RecoveryAnswer force(String clusterId) {
+        Deadline deadline = Deadline.after(TIMEOUT.multipliedBy(3));
+        while (!replica.isCaughtUp()) {
+            Optional<RecoveryAnswer> answer = step(clusterId, true);
+            if (answer.isPresent()) {
+                if (answer.get().changed()) {
+                    forcedUntil = Deadline.after(Duration.ofSeconds(15));
+                }
+                return answer.get();
+            }
+            if (deadline.passed()) {
+                return RecoveryAnswer.refused("the other gateways keep restarting");
+            }
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+        return RecoveryAnswer.NOT_WAITING;
     }
 
     String reason() {
@@ -53,6 +74,20 @@ final class Rejoiner {
     }
 
     void step(String clusterId) {
+        step(clusterId, !forcedUntil.passed());
+    }
+
+    /** Returns what came of the step. The result is empty if the answers allowed no decision. */
+    private Optional<RecoveryAnswer> step(String clusterId, boolean forced) {
+        stepping.lock();
+        try {
+            return askAndDecide(clusterId, forced);
+        } finally {
+            stepping.unlock();
+        }
+    }
+
+    private Optional<RecoveryAnswer> askAndDecide(String clusterId, boolean forced) {
         ReplicaStatus self = replica.status(clusterId);
         known.addAll(self.voters());
         known.remove(self.address());
@@ -65,28 +100,28 @@ final class Rejoiner {
                 TIMEOUT,
                 threads);
         if (!answersCount.getAsBoolean()) {
-            return;
+            return Optional.empty();
         }
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);
-        switch (unforced instanceof Bound ? unforced : RejoinRule.decide(self, answers, !forcedUntil.passed())) {
-            case Bound bound
-            when everyoneAnswered || !patient -> {
-                if (unforced instanceof Wait) {
-                    replica.gate().learnByForce(bound, Instant.now());
-                } else {
-                    replica.gate().learn(bound);
-                }
-                reason = "it is catching up";
-            }
-            case Bound _ -> {}
-            case Wait(String why) -> {
-                reason = why;
-                waitLogger.waiting(
-                        "This gateway neither votes nor answers, because %s. If that cannot be mended, see 'weft recover'"
-                                .formatted(why));
-            }
+        Verdict verdict = unforced instanceof Bound ? unforced : RejoinRule.decide(self, answers, forced);
+        if (verdict instanceof Wait(String why)) {
+            reason = why;
+            waitLogger.waiting(
+                    "This gateway neither votes nor answers, because %s. If that cannot be mended, see 'weft recover'"
+                            .formatted(why));
+            return Optional.of(RecoveryAnswer.refused(why));
         }
+        if (patient && !everyoneAnswered) {
+            return Optional.empty();
+        }
+        reason = "it is catching up";
+        if (unforced instanceof Wait(String obstacle)) {
+            replica.gate().learnByForce((Bound) verdict, Instant.now());
+            return Optional.of(RecoveryAnswer.goesOn(obstacle));
+        }
+        replica.gate().learn((Bound) verdict);
+        return Optional.of(RecoveryAnswer.NOT_WAITING);
     }
 }

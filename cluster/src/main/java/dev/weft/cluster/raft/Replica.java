@@ -2,29 +2,31 @@ package dev.weft.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.CatalogRetries;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -50,66 +52,105 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
-import org.apache.ratis.statemachine.SnapshotInfo;
 
 /** One incarnation of a Ratis server. Every message to or from it passes a {@link VoterGate}. */
 final class Replica implements AutoCloseable {
     private static final Logger log = Logger.get(Replica.class);
-    private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0x57454654, 1));
+    private static final RaftGroupId GROUP = RaftGroupId.valueOf(CatalogFolder.GROUP);
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
 
+    /** How long closing may take while the disk is idle, before Ratis is taken to wait for something that never comes. */
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(20);
+
+    /**
+     * What a replica that had caught up may have promised, as its process remembers it. Memory cannot be put back as a
+     * disk can, so a successor in the same process whose log bears this out need not ask the other gateways. It votes
+     * only in later terms, and it has every entry that was acknowledged, since none was before it had been flushed.
+     *
+     * @param reached a position that the log had reached
+     */
+    record Promises(QuorumCaller quorumCaller, long term, long flushedIndex, LogPosition reached) {
+        boolean areKeptBy(LogPosition last) {
+            return last.index() >= flushedIndex && last.reaches(reached);
+        }
+    }
+
+    /** The leader has a change in its log, and is still waiting for disks. */
+    static final class StillWriting extends ClusterException {
+        StillWriting() {
+            super("The gateways' disks are slow");
+        }
+    }
+
+    private final CatalogFolder folder;
     private final Address self;
     private final QuorumCaller quorumCaller;
     private final VoterGate gate = new VoterGate();
     private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
     private final ClientId clientId = ClientId.randomId();
+    private final ThreadGroup ratisThreads = new ThreadGroup("catalog");
     private final CatalogMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final AtomicReference<Thread> closer = new AtomicReference<>();
 
-    /** @param founders the voters, unless the log says otherwise */
+    /** The recent submissions by their ids. A resend waits for the first, rather than join the queue for a slow disk. */
+    private final ConcurrentMap<String, CompletableFuture<RaftClientReply>> submitted = CacheBuilder.newBuilder()
+            .expireAfterAccess(CatalogRetries.PATIENCE)
+            .maximumSize(10_000)
+            .<String, CompletableFuture<RaftClientReply>>build()
+            .asMap();
+
+    private volatile RaftLog raftLog;
+    private volatile Optional<String> doubt;
+    private volatile boolean abandoned;
+    private Deadline electionDue = Deadline.after(RatisTransport.ELECTION_WINDOW);
+    private Deadline closeDue;
+
+    /**
+     * @param folder has just been mended
+     * @param founders the voters, unless the log says otherwise
+     */
     Replica(
-            Path directory,
+            CatalogFolder folder,
+            ConfirmedMark mark,
             Address self,
             Collection<Address> founders,
             QuorumCaller quorumCaller,
             Consumer<Snapshot> onSnapshot)
             throws IOException {
+        this.folder = folder;
         this.self = self;
         this.quorumCaller = quorumCaller;
-        RatisTransport transport = new RatisTransport(quorumCaller, self, this::mayVote, gate::termFloor);
-        machine = new CatalogMachine(onSnapshot, index -> {
+        this.doubt = folder.doubt();
+        RatisTransport transport = new RatisTransport(quorumCaller, self, this::mayStand, gate::termFloor);
+        machine = new CatalogMachine(folder, mark, this::commitIndex, onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);
         });
-        DurableFiles.createDirectories(directory);
         server = RaftServer.newBuilder()
                 .setServerId(Voters.id(self))
                 .setGroup(RaftGroup.valueOf(GROUP, Voters.peers(founders)))
-                .setProperties(RatisSettings.of(directory, founders.size() == 1))
+                .setProperties(RatisSettings.of(folder.root()))
                 .setParameters(transport.asParameters())
                 .setStateMachine(machine)
+                .setThreadGroup(ratisThreads)
                 .setOption(StartupOption.RECOVER)
                 .build();
         try {
             division = server.getDivision(GROUP);
             server.start();
-            syncDirectories(directory);
+            raftLog = division.getRaftLog();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
     }
 
-    /** Ratis syncs its files, but not the directories that it makes for them. */
-    private static void syncDirectories(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root, 2)) {
-            for (Path directory : paths.filter(Files::isDirectory).toList()) {
-                DurableFiles.sync(directory);
-            }
-        }
+    private long commitIndex() {
+        return raftLog == null ? RaftLog.INVALID_LOG_INDEX : raftLog.getLastCommittedIndex();
     }
 
     VoterGate gate() {
@@ -120,17 +161,116 @@ final class Replica implements AutoCloseable {
         return quorumCaller;
     }
 
-    /**
-     * Whether the replica still works. It does not once it has closed itself, as after a disk error, or has got stuck,
-     * or has been superseded.
-     */
+    /** Looks whether the replica still works, and stops it if not. Only the supervisor's thread calls this. */
     boolean isWorking() {
-        return division.getInfo().isAlive() && !stalls.isStalled() && !quorumCaller.isSuperseded();
+        if (machine.awaitsDisk(raftLog.getFlushIndex())) {
+            stalls.progressed();
+        }
+        if (quorumCaller.isSuperseded()) {
+            stop("Another process has started as the gateway %s. If this line repeats, one is a clone: stop it"
+                    .formatted(self));
+        } else if (!division.getInfo().isAlive()) {
+            stop("its replica has closed itself");
+        } else if (stalls.isStalled()) {
+            stop("its replica has made no progress");
+        } else if (hasLostItsElection()) {
+            stop("it could not save its term for an election");
+        }
+        return whyStopped().isEmpty();
     }
 
-    /** Whether this replica leads, and has committed an entry of its own term. */
+    /** A candidate that cannot save its term loses the thread that holds its elections, and Ratis starts no other. */
+    private boolean hasLostItsElection() {
+        if (!division.getInfo().isCandidate() || hasElectionThread()) {
+            electionDue = Deadline.after(RatisTransport.ELECTION_WINDOW);
+            return false;
+        }
+        if (!electionDue.passed()) {
+            return false;
+        }
+        // Ratis holds this lock from becoming a candidate until it has started the thread, which a slow disk can delay.
+        synchronized (division) {
+            return division.getInfo().isCandidate() && !hasElectionThread();
+        }
+    }
+
+    private boolean hasElectionThread() {
+        Thread[] threads = new Thread[2 * ratisThreads.activeCount() + 8];
+        return Arrays.stream(threads, 0, ratisThreads.enumerate(threads))
+                .anyMatch(thread -> thread.getName().contains("LeaderElection"));
+    }
+
+    /** Ends this replica's part in the catalog. From now on it applies nothing and lets no answer out. */
+    void stop(String reason) {
+        machine.stop(reason);
+    }
+
+    Optional<String> whyStopped() {
+        return machine.whyStopped();
+    }
+
+    /** Whether the replica stopped because a majority has committed another history than the one that it has. */
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /** The promises of a replica that has closed. The result is empty if it did not know them, or is released from them. */
+    Optional<Promises> promises() {
+        return gate.reached()
+                .filter(_ -> !abandoned && !quorumCaller.isSuperseded())
+                .map(bound ->
+                        new Promises(quorumCaller, term(), raftLog.getFlushIndex(), bound.max(machine.applied())));
+    }
+
+    /** A reason to think that the folder is older than what this gateway has confirmed. It outlasts a restart. */
+    Optional<String> doubt() {
+        return doubt;
+    }
+
+    void doubt(String reason) throws IOException {
+        doubt = Optional.of(reason);
+        folder.doubt(reason);
+    }
+
+    void clearDoubt() {
+        try {
+            if (doubt.isPresent()) {
+                folder.clearDoubt();
+                doubt = Optional.empty();
+            }
+        } catch (IOException e) {
+            stop("a write to its catalog failed: " + e.getMessage());
+        }
+    }
+
+    Optional<ImageFile> image() {
+        return Optional.ofNullable(machine.getLatestSnapshot())
+                .map(image ->
+                        new ImageFile(image.getFiles().getFirst().getPath(), LogPosition.of(image.getTermIndex())));
+    }
+
+    void saveImage() throws IOException {
+        if (!machine.applied().equals(LogPosition.NONE)) {
+            machine.takeSnapshot();
+        }
+    }
+
+    /** Whether this replica leads, and has still to send a follower an entry of its log up to the index. */
+    boolean owesFollowerEntryUpTo(long index) {
+        long[] nextIndices = division.getInfo().getFollowerNextIndices();
+        long start = readLog(RaftLog::getStartIndex);
+        return nextIndices != null && Arrays.stream(nextIndices).anyMatch(next -> start <= next && next <= index);
+    }
+
+    /** Whether this replica leads, and has applied an entry of its own term, and so all that was committed before. */
     boolean isLeader() {
-        return division.getInfo().isLeaderReady();
+        return division.getInfo().isLeaderReady()
+                && machine.applied().term() == division.getInfo().getCurrentTerm()
+                && whyStopped().isEmpty();
+    }
+
+    boolean isOnlyVoter() {
+        return voters().all().equals(Set.of(self));
     }
 
     Optional<Address> leader() {
@@ -152,30 +292,42 @@ final class Replica implements AutoCloseable {
         LogPosition last = last();
         long termAfter = term();
         return new ReplicaStatus(
-                self, clusterId, voters().all(), termAfter, last, gate.caughtUp(last), leads && term == termAfter);
+                self,
+                clusterId,
+                voters().all(),
+                termAfter,
+                last,
+                machine.confirmed(),
+                doubt.isPresent(),
+                gate.caughtUp(last),
+                leads && term == termAfter);
     }
 
     boolean isCaughtUp() {
-        return gate.caughtUp(last());
+        return gate.reached().isPresent() || gate.caughtUp(last());
     }
 
-    /** The index of the last commit, if this replica believes that it leads in the term. */
-    OptionalLong commitIndexAsLeaderOf(long term) {
+    /** The last commit, if this replica believes that it leads in the term. */
+    Optional<LogPosition> lastCommitAsLeaderOf(long term) {
         boolean leads = isLeader();
-        long index = readLog(RaftLog::getLastCommittedIndex);
-        return leads && term() == term ? OptionalLong.of(index) : OptionalLong.empty();
+        long index = commitIndex();
+        return leads && term() == term ? Optional.of(new LogPosition(term, index)) : Optional.empty();
     }
 
-    boolean awaitApplied(long index, Deadline deadline) throws InterruptedException {
-        boolean applied = machine.awaitApplied(index, deadline);
+    boolean awaitApplied(LogPosition position, Deadline deadline) throws InterruptedException {
+        boolean applied = machine.awaitApplied(position, deadline);
         if (!applied) {
             stalls.fellShort();
         }
         return applied;
     }
 
-    /** On the leader, orders and applies a transaction. The result is empty if the transaction is too old to judge. */
-    Optional<TransactionOutcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+    /**
+     * On the leader, orders and applies a transaction. The result is empty if the transaction is too old to judge.
+     *
+     * @throws StillWriting if that takes longer than the deadline, in which case a later call goes on waiting
+     */
+    Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline) throws InterruptedException {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setCallId(CallId.getAndIncrement())
@@ -184,8 +336,28 @@ final class Replica implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(CatalogMachine.entry(transaction))
                 .build();
-        RaftClientReply reply = await(() -> server.submitClientRequestAsync(request), deadline);
+        RaftClientReply reply;
+        try {
+            reply = await(() -> submitOnce(id, request), deadline);
+        } catch (ClusterException e) {
+            if (e.getCause() instanceof TimeoutException && isLeader()) {
+                throw new StillWriting();
+            }
+            submitted.remove(id);
+            throw e;
+        }
+        submitted.remove(id);
         return Optional.ofNullable(Json.read(reply.getMessage().getContent().toByteArray(), TransactionOutcome.class));
+    }
+
+    /** Two callers may both get to send it, which is harmless, since the state machine decides a transaction only once. */
+    private CompletableFuture<RaftClientReply> submitOnce(String id, RaftClientRequest request) throws IOException {
+        CompletableFuture<RaftClientReply> reply = submitted.get(id);
+        if (reply == null) {
+            reply = server.submitClientRequestAsync(request);
+            submitted.put(id, reply);
+        }
+        return reply;
     }
 
     /** On the leader, changes the voters by joint consensus. */
@@ -246,8 +418,28 @@ final class Replica implements AutoCloseable {
         if (!mayVote(request)) {
             return RatisTransport.refusal(request, term());
         }
+        RequestVoteReplyProto reply = server.requestVote(request);
+        if (!request.getPreVote()) {
+            folder.syncNames();
+        }
         // Ratis discounts votes from empty logs, by this field. The gate has already done that job, more exactly.
-        return server.requestVote(request).toBuilder().clearLastEntry().build();
+        return reply.toBuilder().clearLastEntry().build();
+    }
+
+    /** Whether to send our own request for votes. By then Ratis has saved our vote, but has not synced its name. */
+    private boolean mayStand(RequestVoteRequestProto request) {
+        try {
+            if (whyStopped().isPresent() || !mayVote(request)) {
+                return false;
+            }
+            if (!request.getPreVote()) {
+                folder.syncNames();
+            }
+            return true;
+        } catch (IOException e) {
+            stop("a write to its catalog failed: " + e.getMessage());
+            return false;
+        }
     }
 
     private boolean mayVote(RequestVoteRequestProto request) {
@@ -264,7 +456,28 @@ final class Replica implements AutoCloseable {
                     .setTerm(term())
                     .build();
         }
+        Stream.concat(
+                        Stream.of(LogPosition.of(TermIndex.valueOf(request.getPreviousLog()))),
+                        request.getEntriesList().stream().map(entry -> LogPosition.of(TermIndex.valueOf(entry))))
+                .filter(theirs -> !theirs.equals(LogPosition.NONE) && theirs.index() <= request.getLeaderCommit())
+                .forEach(theirs -> checkSameHistory(request.getLeaderTerm(), theirs, machine.applied()));
         return server.appendEntries(request);
+    }
+
+    /**
+     * Gives this replica's history up, if a leader of a later lineage shows a committed entry that cannot belong to it.
+     * Only a recovery in which this gateway had no part leads there. Ratis replaces entries that have not been applied,
+     * but never the others, and would refuse the leader for ever.
+     */
+    private void checkSameHistory(long leaderTerm, LogPosition committed, LogPosition ours) {
+        boolean contradicts = committed.index() == ours.index()
+                ? committed.term() != ours.term()
+                : committed.index() < ours.index() && committed.term() > ours.term();
+        if (contradicts && Lineage.startOf(leaderTerm) > ours.term()) {
+            abandoned = true;
+            stop("a recovery has given up the history that it holds");
+            throw new ClusterException("This gateway sets its history aside");
+        }
     }
 
     /**
@@ -280,12 +493,15 @@ final class Replica implements AutoCloseable {
                     .setTerm(term())
                     .build();
         }
+        // Ratis would keep a log that goes beyond the image, with the entries before the image that it contradicts.
+        LogPosition image =
+                LogPosition.of(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+        checkSameHistory(request.getLeaderTerm(), image, last());
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
             stalls.progressed();
-            if (request.getSnapshotChunk().getDone()) {
-                machine.awaitApplied(
-                        request.getSnapshotChunk().getTermIndex().getIndex(), Deadline.after(LOAD_TIMEOUT));
+            if (request.getSnapshotChunk().getDone() && !machine.awaitApplied(image, Deadline.after(LOAD_TIMEOUT))) {
+                throw new IOException("The image has not been loaded yet");
             }
         }
         return reply;
@@ -298,31 +514,62 @@ final class Replica implements AutoCloseable {
         return leaderTerm < gate.termFloor();
     }
 
-    private LogPosition last() {
-        LogPosition inLog = LogPosition.of(readLog(RaftLog::getLastEntryTermIndex));
-        SnapshotInfo image = machine.getLatestSnapshot();
-        LogPosition inImage = image == null ? LogPosition.NONE : LogPosition.of(image.getTermIndex());
-        return inLog.reaches(inImage) ? inLog : inImage;
+    LogPosition last() {
+        return LogPosition.of(readLog(RaftLog::getLastEntryTermIndex))
+                .max(image().map(ImageFile::position).orElse(LogPosition.NONE));
     }
 
     /** The server may close at any moment, after a disk error or because the node is stopping. */
     private <T> T readLog(Function<RaftLog, T> reader) {
         try {
-            return reader.apply(division.getRaftLog());
+            return reader.apply(raftLog);
         } catch (IllegalStateException e) {
             throw new ClusterException("This gateway's replica has stopped", e);
         }
     }
 
-    /** Ratis waits for all commits to be applied, which a stuck replica never does; so we wait only so long for Ratis. */
+    /** Begins to close a stopped replica, and tells whether nothing of it can touch the folder any more. */
+    boolean hasClosed() {
+        if (closer.get() == null) {
+            log.warn(
+                    "The catalog's replica has stopped, and will be started again: %s",
+                    whyStopped().orElseThrow());
+        }
+        Thread closing = beginClosing();
+        if (closeDue == null || machine.awaitsDisk(Long.MAX_VALUE)) {
+            closeDue = Deadline.after(CLOSE_PATIENCE);
+        } else if (closeDue.passed()) {
+            // Ratis waits for every commit to be applied, which never happens if its log fails meanwhile.
+            closing.interrupt();
+        }
+        return !closing.isAlive()
+                && !machine.awaitsDisk(Long.MAX_VALUE)
+                && machine.logWriter().filter(Thread::isAlive).isEmpty();
+    }
+
+    /** The process is about to end, so this waits only so long for a disk that does not answer. */
     @Override
     public void close() {
-        Thread closing = Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer);
-        Uninterruptibles.joinUninterruptibly(closing, CLOSE_TIMEOUT);
+        stop("it is stopping");
+        Uninterruptibles.joinUninterruptibly(beginClosing(), CLOSE_TIMEOUT);
+    }
+
+    private Thread beginClosing() {
+        synchronized (closer) {
+            if (closer.get() == null) {
+                closer.set(Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer));
+            }
+            return closer.get();
+        }
     }
 
     private void closeServer() {
         try {
+            division.close();
+            // A vote or an image that is being saved holds this lock, and Ratis does not wait for it.
+            synchronized (division) {
+                Thread.interrupted();
+            }
             server.close();
         } catch (IOException e) {
             log.warn(e, "The catalog's replica did not close cleanly");

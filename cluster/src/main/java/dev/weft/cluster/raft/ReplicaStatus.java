@@ -12,6 +12,8 @@ import java.util.Set;
  *
  * @param clusterId empty until its disk has belonged to a cluster
  * @param voters the gateways according to its log; while one is being replaced, the old and the new together
+ * @param confirmed its {@link ConfirmedMark}, which lies beyond the end of its log if that has been cut
+ * @param doubted whether its log is known to be an old one
  * @param caughtUp whether it is known to remember everything that it has ever promised
  */
 record ReplicaStatus(
@@ -20,6 +22,8 @@ record ReplicaStatus(
         Set<Address> voters,
         long term,
         LogPosition last,
+        LogPosition confirmed,
+        boolean doubted,
         boolean caughtUp,
         boolean leader) {
     static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.standing");
@@ -28,7 +32,8 @@ record ReplicaStatus(
         return Json.read(quorumCaller.call(other, ASK, new byte[0], timeout).array(), ReplicaStatus.class);
     }
 
+    /** Whether the gateway has visibly lost what it once held, or never held anything. */
     boolean blank() {
-        return term == 0 && last.equals(LogPosition.NONE);
+        return doubted || (last.equals(LogPosition.NONE) && (term == 0 || !clusterId.isEmpty()));
     }
 }

@@ -10,26 +10,45 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 import io.airlift.log.Logger;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if it stops working. */
+/**
+ * Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if it stops working. A failure
+ * to open one changes nothing, and is tried again for as long as it takes.
+ */
 final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger log = Logger.get(ReplicaSupervisor.class);
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration REOPEN_PAUSE = Duration.ofSeconds(3);
-    private static final long ROOM_BYTES_MIN = 16 << 20;
-    private static final String ADVICE_FOR_THE_ONLY_COPY =
-            "To go on without the changes from a damaged log entry on, copy the nodes' folders, and start once with WEFT_JAVA_OPTS=-D"
-                    + RatisSettings.ACCEPT_DAMAGE + "=true";
+    private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(15);
 
-    private final Path directory;
+    /** The system property by which an operator allows the only copy of the log to be cut short where it is damaged. */
+    private static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
+
+    /** A change to the folder, made while no replica has it open. It must be safe to repeat. */
+    private interface FolderChange {
+        FolderChange NONE = () -> {};
+
+        void make() throws IOException;
+    }
+
+    /** The only copy of the catalog lacks confirmed changes, which trying again does not cure. */
+    private static final class OnlyCopyDamaged extends ClusterException {
+        OnlyCopyDamaged(String message) {
+            super(message);
+        }
+    }
+
+    private record Opened(Replica replica, Rejoiner rejoiner) {}
+
+    private final CatalogFolder folder;
     private final Address self;
     private final List<Address> gateways;
     private final Supplier<String> clusterId;
@@ -38,13 +57,19 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final Consumer<Snapshot> onSnapshot;
     private final Incarnations incarnations;
     private final BackgroundLoop loop;
-    private volatile Replica replica;
-    private volatile Rejoiner rejoiner;
+    private final FolderScrubber scrubber;
+
+    /** The latest replica, which may have stopped. It is null until one has been opened. */
+    private volatile Opened opened;
+
+    private volatile Optional<String> failure = Optional.empty();
+    private volatile FolderChange changeDue = FolderChange.NONE;
     private volatile boolean leads;
     private Deadline nextReopen = Deadline.after(Duration.ZERO);
     private long ledTerm;
     private boolean closed;
 
+    /** @throws ClusterException if the folder is of another release, or is the only copy and lacks confirmed changes */
     ReplicaSupervisor(
             Path directory,
             Address self,
@@ -53,7 +78,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             Rpc rpc,
             Executor threads,
             Consumer<Snapshot> onSnapshot) {
-        this.directory = directory;
+        this.folder = new CatalogFolder(directory);
         this.self = self;
         this.gateways = gateways;
         this.clusterId = clusterId;
@@ -61,100 +86,213 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.threads = threads;
         this.onSnapshot = onSnapshot;
         this.incarnations = new Incarnations(directory.resolveSibling("lives.json"));
-        open();
+        try {
+            open();
+        } catch (UnknownFormat | OnlyCopyDamaged e) {
+            throw new ClusterException("Cannot open the catalog in %s: %s".formatted(directory, e.getMessage()), e);
+        } catch (IOException | RuntimeException e) {
+            report(e);
+        }
         this.loop = BackgroundLoop.start("catalog-supervisor", () -> TICK, this::tick);
+        this.scrubber = new FolderScrubber(folder, () -> running().map(Opened::replica));
     }
 
+    /** @throws ClusterException if none is running */
     Replica replica() {
-        return replica;
+        return require().replica;
     }
 
-    Rejoiner rejoiner() {
-        return rejoiner;
+    Optional<Address> leader() {
+        return running().flatMap(now -> now.replica.leader());
     }
 
     boolean leads() {
         return leads;
     }
 
+    /** Why this gateway takes no part in the catalog, if it does not. */
+    Optional<String> whyNotAnswering() {
+        Opened now = opened;
+        if (now == null) {
+            return failure;
+        }
+        Replica replica = now.replica;
+        return replica.whyStopped()
+                .map(stopped -> failure.orElse(stopped))
+                .or(() -> replica.isCaughtUp() ? Optional.empty() : Optional.of(now.rejoiner.reason()))
+                .or(() -> replica.isOnlyVoter() ? replica.doubt() : Optional.empty());
+    }
+
+    private Optional<Opened> running() {
+        return Optional.ofNullable(opened)
+                .filter(now -> now.replica.whyStopped().isEmpty());
+    }
+
+    private Opened require() {
+        return running().orElseThrow(() -> notAnswering(whyNotAnswering().orElse("it has only just started")));
+    }
+
+    static ClusterException notAnswering(String reason) {
+        return new ClusterException("This gateway is not answering, because " + reason);
+    }
+
+    /** The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside. */
+    Void takeBackSetAside() throws IOException, InterruptedException {
+        Replica replica = replica();
+        Optional<Path> longer = replica.gate().isShut() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
+        if (longer.isPresent()) {
+            reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
+        }
+        return null;
+    }
+
+    /** The second half of {@code weft recover}. */
+    RecoveryAnswer recover() throws InterruptedException {
+        Opened now = require();
+        Replica replica = now.replica;
+        Set<Address> voters = replica.voters().all();
+        if (gateways.size() > 1 || voters.size() > 1) {
+            return now.rejoiner.force(clusterId.get());
+        }
+        if (!voters.contains(self) && !replica.gate().isShut()) {
+            return RecoveryAnswer.refused("the cluster's gateway has answered at its own address, " + voters);
+        }
+        Optional<String> obstacle =
+                voters.contains(self) ? replica.doubt() : Optional.of("the cluster's gateway was at " + voters);
+        if (obstacle.isEmpty()) {
+            return RecoveryAnswer.NOT_WAITING;
+        }
+        reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(self));
+        return RecoveryAnswer.goesOn(obstacle.get());
+    }
+
+    private void reopenAfter(Replica replica, String reason, FolderChange change) throws InterruptedException {
+        synchronized (this) {
+            if (opened.replica != replica) {
+                throw notAnswering("its replica has just started again");
+            }
+            changeDue = change;
+            replica.stop(reason);
+        }
+        Deadline deadline = Deadline.after(REOPEN_TIMEOUT);
+        while (opened.replica == replica) {
+            if (deadline.passed()) {
+                throw new ClusterException(
+                        "The gateway %s will go on once it can, but %s".formatted(self, failure.orElse("it is slow")));
+            }
+            Thread.sleep(TICK);
+        }
+    }
+
     private void tick() {
-        if (!replica.isWorking()) {
+        Opened now = opened;
+        if (now == null || !now.replica.isWorking()) {
             leads = false;
             reopen();
-        } else if (!replica.isCaughtUp()) {
-            rejoiner.step(clusterId.get());
-        } else {
-            long term = replica.term();
-            leads = replica.isLeader();
-            if (leads && term != ledTerm) {
-                ledTerm = term;
-                log.info("This gateway leads the catalog, in term %d", term);
+            return;
+        }
+        Replica replica = now.replica;
+        try {
+            if (!replica.isCaughtUp()) {
+                now.rejoiner.step(clusterId.get());
+                return;
             }
+        } catch (ClusterException _) {
+            // The replica has stopped meanwhile, as the next tick will find.
+            return;
+        }
+        if (!replica.isOnlyVoter() && replica.leader().isPresent()) {
+            replica.clearDoubt();
+        }
+        long term = replica.term();
+        leads = replica.isLeader();
+        if (leads && term != ledTerm) {
+            ledTerm = term;
+            log.info("This gateway leads the catalog, in term %d", term);
         }
     }
 
+    /** Two replicas never have the folder at once, however long the old one takes to close. */
     private synchronized void reopen() {
-        if (!closed && nextReopen.passed()) {
-            if (replica.quorumCaller().isSuperseded()) {
-                log.warn(
-                        "Another process has started as the gateway %s. If this line repeats, one is a clone: stop it",
-                        self);
-            }
-            log.warn("The catalog's replica has stopped; starting it again");
-            nextReopen = Deadline.after(REOPEN_PAUSE);
-            replica.close();
-            try {
-                open();
-            } catch (ClusterException e) {
-                log.warn("%s", e.getMessage());
-            }
+        if (closed || (opened != null && !opened.replica.hasClosed()) || !nextReopen.passed()) {
+            return;
         }
-    }
-
-    private void open() {
-        Replica opened;
         try {
-            opened = newReplica();
+            open();
         } catch (IOException | RuntimeException e) {
-            opened = openAfresh(e);
+            report(e);
         }
-        rejoiner = new Rejoiner(opened, gateways, threads);
-        replica = opened;
+        nextReopen = Deadline.after(REOPEN_PAUSE);
     }
 
-    /** A damaged log is as good as an empty disk, which the rejoin rule knows how to refill. */
-    private Replica openAfresh(Exception damage) {
-        String problem = "Cannot open the catalog in %s: %s"
-                .formatted(directory, Throwables.getRootCause(damage).getMessage());
-        try {
-            // Keep the log if the failure has an explanation other than damage, or if there is no other copy.
-            if (Throwables.getRootCause(damage) instanceof UnknownFormat
-                    || Thread.currentThread().isInterrupted()
-                    || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
-                throw new ClusterException(problem, damage);
-            }
-            if (gateways.size() == 1) {
-                throw new ClusterException(problem + ". " + ADVICE_FOR_THE_ONLY_COPY, damage);
-            }
-            Files.move(
-                    directory,
-                    Files.createTempDirectory(directory.getParent(), "damaged-").resolve("raft"));
-            log.warn("%s. It is set aside, and will be fetched from the other gateways", problem);
-            return newReplica();
-        } catch (IOException | CompletionException e) {
-            throw new ClusterException(problem, e);
+    private void report(Exception e) {
+        Throwable cause = Throwables.getRootCause(e);
+        Optional<String> reason = Optional.of("it cannot open the catalog in %s: %s"
+                .formatted(folder.root(), cause instanceof ClusterException ? cause.getMessage() : cause));
+        if (!reason.equals(failure) && !Thread.currentThread().isInterrupted()) {
+            log.warn("This gateway keeps its catalog and will try again, but %s", reason.get());
         }
+        failure = reason;
     }
 
-    private Replica newReplica() throws IOException {
-        return new Replica(directory, self, gateways, new QuorumCaller(self, rpc, incarnations), onSnapshot);
+    private void open() throws IOException {
+        Optional<Replica> before = Optional.ofNullable(opened).map(Opened::replica);
+        if (before.filter(Replica::isAbandoned).isPresent()) {
+            folder.abandon();
+        }
+        changeDue.make();
+        Optional<Replica.Promises> promised =
+                changeDue == FolderChange.NONE ? before.flatMap(Replica::promises) : Optional.empty();
+        FolderSurvey survey = folder.survey();
+        Set<Address> voters = folder.voters(survey);
+        boolean onlyCopy = (voters.isEmpty() ? gateways.size() : voters.size()) == 1;
+        if (onlyCopy && mustAcceptDamage(survey)) {
+            folder.beginLineage(self);
+            survey = folder.survey();
+        }
+        folder.mend(survey, promised.map(Replica.Promises::term).orElse(0L));
+        LogPosition last = survey.last();
+        Optional<Replica.Promises> kept = promised.filter(promises -> promises.areKeptBy(last));
+        Replica replica = new Replica(
+                folder,
+                folder.openMark(survey, onlyCopy),
+                self,
+                gateways,
+                kept.map(Replica.Promises::quorumCaller)
+                        .orElseGet(() -> new QuorumCaller(self, clusterId, rpc, incarnations)),
+                onSnapshot);
+        kept.ifPresent(promises -> replica.gate().learn(new RejoinRule.Bound(promises.term(), last, false)));
+        changeDue = FolderChange.NONE;
+        failure = Optional.empty();
+        opened = new Opened(replica, new Rejoiner(replica, gateways, threads));
+    }
+
+    /**
+     * Whether the only copy of the catalog lacks confirmed changes, and the operator has agreed to go on without them.
+     * This is decided before Ratis starts, since a single voter elects itself at once, and writes over what is missing.
+     */
+    private boolean mustAcceptDamage(FolderSurvey survey) {
+        if (survey.last().equals(LogPosition.NONE)
+                && (survey.lacksConfirmed() || !clusterId.get().isEmpty())) {
+            throw new OnlyCopyDamaged(
+                    "Nothing of it can be read, and there is no other gateway. Put back a copy of the folder, or restore a backup into a new cluster");
+        }
+        if (survey.lacksConfirmed() && !Boolean.getBoolean(ACCEPT_DAMAGE)) {
+            throw new OnlyCopyDamaged(
+                    "It is damaged after entry %d, and there is no other gateway. To go on without the later changes, copy the nodes' folders, and start once with WEFT_JAVA_OPTS=-D%s=true"
+                            .formatted(survey.last().index(), ACCEPT_DAMAGE));
+        }
+        return survey.lacksConfirmed();
     }
 
     @Override
     public synchronized void close() {
         closed = true;
         loop.close();
-        replica.close();
+        scrubber.close();
+        if (opened != null) {
+            opened.replica.close();
+        }
         leads = false;
     }
 }

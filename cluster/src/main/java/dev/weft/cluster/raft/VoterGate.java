@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 import java.time.Instant;
+import java.util.Optional;
 
 /**
  * Makes a restarted gateway behave as if it remembered all that it may have promised. It starts shut; once
@@ -32,6 +33,11 @@ final class VoterGate {
 
     synchronized boolean isShut() {
         return bound == null;
+    }
+
+    /** The log that we had to reach, if we have reached it. */
+    synchronized Optional<LogPosition> reached() {
+        return caughtUp ? Optional.of(bound.last()) : Optional.empty();
     }
 
     /** Notes our log's progress, and tells whether it has ever reached the bound. */

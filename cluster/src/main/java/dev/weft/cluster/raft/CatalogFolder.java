@@ -1,0 +1,320 @@
+package dev.weft.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.rpc.Address;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/**
+ * The folder in which Ratis keeps a gateway's log and images. Before every start of a replica it is surveyed and put in
+ * order, so that Ratis never meets damage, and a failure to start never has to be taken for damage.
+ *
+ * <p>Mending keeps the longest history that can be read, which is what an old copy of the disk would hold. Each step
+ * leaves that history whole, so mending may fail anywhere and be tried again.
+ */
+final class CatalogFolder {
+    static final UUID GROUP = new UUID(0x57454654, 1);
+
+    private static final Logger log = Logger.get(CatalogFolder.class);
+    private static final Pattern TERM = Pattern.compile("(?m)^term=([0-8]?\\d{1,18})$");
+
+    private final Path root;
+    private final Path logs;
+    private final Path images;
+    private final Path termFile;
+    private final Path votersFile;
+    private final Path markFile;
+    private final Path doubtFile;
+    private Set<Path> syncedNames = Set.of();
+
+    CatalogFolder(Path root) {
+        this.root = root;
+        this.logs = root.resolve(GROUP.toString()).resolve("current");
+        this.images = logs.resolveSibling("sm");
+        this.termFile = logs.resolve("raft-meta");
+        this.votersFile = logs.resolve("raft-meta.conf");
+        this.markFile = root.resolve("confirmed");
+        this.doubtFile = root.resolve("doubted");
+    }
+
+    Path root() {
+        return root;
+    }
+
+    Path images() {
+        return images;
+    }
+
+    /** Reads the whole folder, and changes nothing. */
+    FolderSurvey survey() throws IOException {
+        return FolderSurvey.of(ImageFile.allIn(images), segments(), ConfirmedMark.read(markFile));
+    }
+
+    List<LogSegmentFile> segments() throws IOException {
+        return LogSegmentFile.allIn(logs);
+    }
+
+    /** The voters according to the folder. The result is empty if it does not say. */
+    Set<Address> voters(FolderSurvey survey) throws IOException {
+        return Stream.concat(survey.configurations().reversed().stream(), savedVoters(survey).stream())
+                .limit(1)
+                .flatMap(CatalogFolder::peers)
+                .map(peer -> Address.parse(peer.getAddress()))
+                .collect(toSet());
+    }
+
+    /**
+     * Leaves just the surveyed history in the folder, and a copy of each damaged file beside it.
+     *
+     * <p>After a sync has failed, the system's cache may show bytes that it will never write, and a second sync reports
+     * nothing. Only the newest segment and image can be in that state, so those are written anew.
+     *
+     * @param knownTerm a term that this gateway is known to have seen
+     */
+    void mend(FolderSurvey survey, long knownTerm) throws IOException {
+        DurableFiles.createDirectories(logs);
+        DurableFiles.createDirectories(images);
+        deleteLeftovers();
+        keepCasualties(survey);
+        if (survey.image().isPresent()) {
+            Path image = survey.image().get().path();
+            DurableFiles.replace(image, Files.readAllBytes(image));
+        }
+        for (LogSegmentFile segment : survey.segments()) {
+            if (segment == survey.segments().getLast()
+                    || !segment.isWhole()
+                    || segment.namedEnd().isEmpty()) {
+                segment.rewrite();
+            }
+        }
+        for (LogSegmentFile unused : Stream.concat(survey.needless().stream(), survey.stranded().stream())
+                .toList()) {
+            Files.delete(unused.path());
+        }
+        for (ImageFile damaged : survey.damagedImages()) {
+            damaged.delete();
+        }
+        DurableFiles.sync(images);
+        mendVoters(survey);
+        // Ratis may have left this file empty on a full disk. The vote is not kept, since VoterGate allows none in the
+        // term in which a replica starts. A forgotten term matters only if its leader wrote an entry, which then names
+        // it.
+        long term = Math.max(knownTerm, latestTerm(survey));
+        DurableFiles.replace(termFile, ("term=" + term + "\nvotedFor=\n").getBytes(ISO_8859_1));
+    }
+
+    /** @param onlyCopy whether there is no other gateway */
+    ConfirmedMark openMark(FolderSurvey survey, boolean onlyCopy) throws IOException {
+        return new ConfirmedMark(markFile, survey.confirmed().orElse(LogPosition.NONE), onlyCopy);
+    }
+
+    /**
+     * Lets a cluster's only gateway go on with the history that it has, at the address that it has. One entry does both:
+     * it names the gateway as the only voter, in the first term of a new {@link Lineage}.
+     */
+    void beginLineage(Address self) throws IOException {
+        FolderSurvey survey = survey();
+        mend(survey, 0);
+        Files.deleteIfExists(votersFile);
+        LogSegmentFile.write(
+                logs,
+                LogEntryProto.newBuilder()
+                        .setTerm(Lineage.after(latestTerm(survey), Instant.now()))
+                        .setIndex(survey.last().index() + 1)
+                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                                .addPeers(Voters.peers(List.of(self)).getFirst().getRaftPeerProto()))
+                        .build());
+        clearDoubt();
+    }
+
+    /** Moves away a history that the cluster has given up. Nothing reads it again. */
+    void abandon() throws IOException {
+        if (!survey().last().equals(LogPosition.NONE)) {
+            Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
+            for (Path earlier : setAside()) {
+                DurableFiles.rename(earlier, aside.resolve(earlier.getParent().getFileName()));
+            }
+            DurableFiles.rename(root, aside.resolve(root.getFileName()));
+            DurableFiles.sync(root.getParent());
+            log.warn("The history that the cluster has given up is now in %s", aside);
+        }
+    }
+
+    /** Finds the catalog that goes furthest beyond a position, among those that an older release set aside whole. */
+    Optional<Path> setAsideBeyond(LogPosition position) throws IOException {
+        Optional<Path> best = Optional.empty();
+        LogPosition furthest = position;
+        for (Path candidate : setAside()) {
+            LogPosition last = new CatalogFolder(candidate).survey().last();
+            if (!furthest.reaches(last)) {
+                furthest = last;
+                best = Optional.of(candidate);
+            }
+        }
+        return best;
+    }
+
+    /** Puts such a catalog in the place of the present one, which is set aside in its turn. */
+    void takeBack(Path setAside) throws IOException {
+        if (Files.exists(setAside)) {
+            new CatalogFolder(setAside).doubt("its catalog had been set aside, and may lack later changes");
+            if (Files.exists(root)) {
+                DurableFiles.rename(
+                        root,
+                        Files.createTempDirectory(root.getParent(), "damaged-").resolve(root.getFileName()));
+            }
+            DurableFiles.rename(setAside, root);
+        }
+    }
+
+    /** Records a reason to think that the folder is older than what this gateway has confirmed. */
+    void doubt(String reason) throws IOException {
+        DurableFiles.replace(doubtFile, reason.getBytes(UTF_8));
+    }
+
+    Optional<String> doubt() throws IOException {
+        return Files.notExists(doubtFile)
+                ? Optional.empty()
+                : Optional.of(new String(Files.readAllBytes(doubtFile), UTF_8));
+    }
+
+    void clearDoubt() throws IOException {
+        Files.deleteIfExists(doubtFile);
+        DurableFiles.sync(root);
+    }
+
+    /** Syncs the log's directory, which Ratis never does, as it must be after the term or the vote was saved. */
+    void syncNames() throws IOException {
+        DurableFiles.sync(logs);
+    }
+
+    /** Syncs the log's directory if a segment has been made or renamed since the last call. */
+    synchronized void syncNewSegments() throws IOException {
+        Set<Path> names = Set.copyOf(list(logs, "log_*"));
+        if (!names.equals(syncedNames)) {
+            syncNames();
+            syncedNames = names;
+        }
+    }
+
+    private void keepCasualties(FolderSurvey survey) throws IOException {
+        List<Path> casualties = survey.casualties();
+        if (casualties.isEmpty()) {
+            return;
+        }
+        // The name stays the same if mending has to be tried again, so that copies do not pile up.
+        Path aside = root.resolveSibling(
+                "damaged-" + survey.last().term() + "_" + survey.last().index());
+        DurableFiles.createDirectories(aside);
+        for (Path file : casualties) {
+            Path copy = aside.resolve(file.getFileName());
+            if (Files.notExists(copy)) {
+                DurableFiles.replace(copy, Files.readAllBytes(file));
+            }
+        }
+        log.warn(
+                "The catalog in %s is damaged. What can be read of it is kept, and these files are now in %s: %s",
+                root, aside, casualties.stream().map(Path::getFileName).toList());
+    }
+
+    /** Deletes what writes that failed, and images that never arrived whole, have left behind. */
+    private void deleteLeftovers() throws IOException {
+        for (Path directory : List.of(logs, images, logs.resolveSibling("tmp"))) {
+            for (Path leftover : list(directory, "{draft-*,snapshot-*}")) {
+                MoreFiles.deleteRecursively(leftover, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+    }
+
+    private long latestTerm(FolderSurvey survey) throws IOException {
+        Matcher saved = TERM.matcher(Files.notExists(termFile) ? "" : Files.readString(termFile, ISO_8859_1));
+        return Math.max(
+                saved.find() ? Long.parseLong(saved.group(1)) : 0,
+                survey.last().max(survey.confirmed().orElse(LogPosition.NONE)).term());
+    }
+
+    /** Ratis copies the latest committed entry that names the voters to a file, which has no checksum. */
+    private void mendVoters(FolderSurvey survey) throws IOException {
+        if (savedVoters(survey).isPresent()) {
+            return;
+        }
+        long committed = survey.confirmed().orElse(LogPosition.NONE).index();
+        Optional<LogEntryProto> fromLog = survey.configurations().reversed().stream()
+                .filter(entry -> entry.getIndex() <= committed)
+                .findFirst();
+        if (fromLog.isPresent()) {
+            DurableFiles.replace(votersFile, fromLog.get().toByteArray());
+        } else {
+            Files.deleteIfExists(votersFile);
+        }
+    }
+
+    /** That file's entry, if the log has it too. If it is older than the log, each voter's id must agree with its address. */
+    private Optional<LogEntryProto> savedVoters(FolderSurvey survey) throws IOException {
+        if (Files.notExists(votersFile)) {
+            return Optional.empty();
+        }
+        LogEntryProto saved;
+        try {
+            saved = LogEntryProto.parseFrom(Files.readAllBytes(votersFile));
+        } catch (InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
+        boolean beforeLog = survey.image().isPresent()
+                && (survey.segments().isEmpty()
+                        || saved.getIndex() < survey.segments().getFirst().start());
+        boolean plausible = saved.getConfigurationEntry().getPeersCount() % 2 == 1
+                && peers(saved)
+                        .allMatch(peer -> peer.getStartupRole() == RaftPeerRole.FOLLOWER
+                                && peer.getId().toStringUtf8().replace('~', ':').equals(peer.getAddress()));
+        return survey.configurations().contains(saved) || (beforeLog && plausible)
+                ? Optional.of(saved)
+                : Optional.empty();
+    }
+
+    private static Stream<RaftPeerProto> peers(LogEntryProto entry) {
+        RaftConfigurationProto voters = entry.getConfigurationEntry();
+        return Stream.concat(voters.getPeersList().stream(), voters.getOldPeersList().stream());
+    }
+
+    private List<Path> setAside() throws IOException {
+        return list(root.getParent(), "damaged-*").stream()
+                .map(folder -> folder.resolve(root.getFileName()))
+                .filter(Files::isDirectory)
+                .toList();
+    }
+
+    private static List<Path> list(Path directory, String glob) throws IOException {
+        List<Path> found = new ArrayList<>();
+        if (!Files.notExists(directory)) {
+            try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, glob)) {
+                paths.forEach(found::add);
+            }
+        }
+        return found;
+    }
+}

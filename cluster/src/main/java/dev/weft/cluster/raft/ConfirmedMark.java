@@ -1,0 +1,73 @@
+package dev.weft.cluster.raft;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weft.cluster.base.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * A small file that says how far the log is known to be committed. It is raised after the log was synced that far, and
+ * before anyone is told of those changes. So a log that ends before the mark has been cut, and whatever is unreadable
+ * beyond the mark was never confirmed by this gateway.
+ */
+final class ConfirmedMark {
+    private static final byte FORMAT = 1;
+    private static final int BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
+
+    private final Path file;
+    private final boolean synced;
+    private volatile LogPosition position;
+
+    /** @param synced whether each rise must outlast a loss of power, as it must where there is no other gateway */
+    ConfirmedMark(Path file, LogPosition position, boolean synced) throws IOException {
+        this.file = file;
+        this.position = position;
+        this.synced = synced;
+        DurableFiles.replace(file, encode(position));
+    }
+
+    /** The result is empty if the file is damaged, or is missing, as it is in the folder of an older release. */
+    static Optional<LogPosition> read(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return Optional.empty();
+        }
+        byte[] bytes = Arrays.copyOf(Files.readAllBytes(file), BYTES);
+        ByteBuffer fields = ByteBuffer.wrap(bytes).position(1);
+        return Optional.of(new LogPosition(fields.getLong(), fields.getLong()))
+                .filter(found -> Arrays.equals(bytes, encode(found)));
+    }
+
+    LogPosition position() {
+        return position;
+    }
+
+    /** Overwrites the file in place. It lies within one sector, which a disk writes whole or not at all. */
+    void raiseTo(LogPosition committed) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+            ByteBuffer bytes = ByteBuffer.wrap(encode(committed));
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+            if (synced) {
+                channel.force(false);
+            }
+        }
+        position = committed;
+    }
+
+    private static byte[] encode(LogPosition position) {
+        ByteBuffer bytes =
+                ByteBuffer.allocate(BYTES).put(FORMAT).putLong(position.term()).putLong(position.index());
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.array(), 0, bytes.position());
+        return bytes.putInt((int) crc.getValue()).array();
+    }
+}
