@@ -32,15 +32,24 @@ public final class CatalogRecovery {
     public static List<String> force(List<Address> gateways, Secret secret, boolean encrypt) {
         try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
             Map<Address, String> failures = new ConcurrentHashMap<>();
-            tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.TAKE_BACK, null, TIMEOUT));
+            Map<Address, String> obstacles = tell(
+                    gateways,
+                    failures,
+                    gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, null, TIMEOUT));
             Map<Address, RecoveryAnswer> answers =
                     tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.RECOVER, null, TIMEOUT));
+            boolean changed = answers.values().stream().anyMatch(RecoveryAnswer::changed);
+            if (changed) {
+                // Once one gateway goes on, another may follow it before its own call has arrived.
+                obstacles.forEach((gateway, obstacle) ->
+                        answers.replace(gateway, RecoveryAnswer.NOT_WAITING, RecoveryAnswer.goesOn(obstacle)));
+            }
             List<String> lines = gateways.stream()
                     .map(gateway -> answers.containsKey(gateway)
                             ? gateway + " " + answers.get(gateway).description()
                             : failures.get(gateway))
                     .toList();
-            if (answers.values().stream().noneMatch(RecoveryAnswer::changed)) {
+            if (!changed) {
                 throw new ClusterException((answers.isEmpty() ? "No gateway was told. " : "Nothing was recovered. ")
                         + String.join(". ", lines));
             }

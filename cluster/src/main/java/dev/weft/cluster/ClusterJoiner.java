@@ -83,10 +83,10 @@ final class ClusterJoiner {
         Transaction joining;
         do {
             snapshot = catalog.snapshot(Member.key(self.id()), MembershipRules.addressKey(self.address()));
-            Member.in(snapshot, self.id()).ifPresent(this::checkKeepsVote);
             Member.in(snapshot, self.id())
                     .filter(known -> !known.address().equals(self.address()))
                     .ifPresent(this::checkGone);
+            Member.in(snapshot, self.id()).ifPresent(this::checkKeepsVote);
             joining = MembershipRules.join(snapshot, self);
         } while (!joining.writesNothing() && !catalog.commit(joining).committed());
         catalog.follow(Member.PREFIX);

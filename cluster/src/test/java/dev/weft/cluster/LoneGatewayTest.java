@@ -1,6 +1,6 @@
 package dev.weft.cluster;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,50 +8,84 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** With no other copy, an entry that a power loss tore looks just like a commit that has rotted. */
+/** With no other copy, a gateway must tell an entry that a power loss tore from a commit that has rotted. */
 @Isolated("It sets a system property")
 final class LoneGatewayTest {
     private static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
 
-    @Test
-    void aTornLogStopsItUntilTheOperatorAcceptsTheDamage(@TempDir Path root) throws IOException {
-        try (var cluster = new TestCluster(root, 1, 0)) {
-            cluster.put(0, "key", "whole");
-            cluster.put(0, "key", "torn");
-            cluster.stop(0);
-            tearAt("torn", cluster.directory(0));
+    private TestCluster cluster;
+    private CatalogFiles files;
 
-            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining(ACCEPT_DAMAGE);
-
-            System.setProperty(ACCEPT_DAMAGE, "true");
-            try {
-                cluster.start(0);
-            } finally {
-                System.clearProperty(ACCEPT_DAMAGE);
-            }
-            assertThat(cluster.get(0, "key")).contains("whole");
-            cluster.put(0, "key", "later");
-
-            cluster.stop(0);
-            cluster.start(0);
-            assertThat(cluster.get(0, "key")).contains("later");
-        }
+    @BeforeEach
+    void start(@TempDir Path root) {
+        cluster = new TestCluster(root, 1, 0);
+        files = CatalogFiles.of(cluster, 0);
+        cluster.put(0, "key", "whole");
     }
 
-    /** The log is allocated as zeros, which is what a page that was never written still holds. */
-    private static void tearAt(String text, Path directory) throws IOException {
-        try (Stream<Path> files = Files.walk(directory)) {
-            Path log = files.filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
-                    .findAny()
-                    .orElseThrow();
-            byte[] bytes = Files.readAllBytes(log);
-            Arrays.fill(bytes, new String(bytes, ISO_8859_1).indexOf(text), bytes.length, (byte) 0);
-            Files.write(log, bytes);
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTornEntryThatWasNeverConfirmedDoesNotStopIt() throws IOException {
+        cluster.stop(0);
+        Files.write(files.openSegment(), Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), APPEND);
+        cluster.start(0);
+        assertThat(cluster.get(0, "key")).contains("whole");
+        assertThat(files.setAside()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zeroed tail", "short file", "zeroed start", "earlier segment"})
+    void aLogThatLacksAConfirmedChangeStopsItUntilTheOperatorAcceptsTheDamage(String damage) throws IOException {
+        restart();
+        cluster.put(0, "key", "torn");
+        if (damage.equals("earlier segment")) {
+            restart();
+            cluster.put(0, "key", "beyond");
         }
+        long lostRevision = cluster.catalog(0).latest().revision();
+        cluster.stop(0);
+        Path log = damage.equals("earlier segment") ? files.named("log_[1-9].*").getFirst() : files.openSegment();
+        byte[] bytes = Files.readAllBytes(log);
+        int at = CatalogFiles.find(bytes, "torn");
+        switch (damage) {
+            case "zeroed tail" -> Arrays.fill(bytes, at, bytes.length, (byte) 0);
+            case "short file" -> bytes = Arrays.copyOf(bytes, at);
+            case "zeroed start" -> Arrays.fill(bytes, 0, at, (byte) 0);
+            default -> bytes[at] ^= 1;
+        }
+        Files.write(log, bytes);
+
+        assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining(ACCEPT_DAMAGE);
+        assertThat(log).hasBinaryContent(bytes);
+
+        System.setProperty(ACCEPT_DAMAGE, "true");
+        try {
+            cluster.start(0);
+        } finally {
+            System.clearProperty(ACCEPT_DAMAGE);
+        }
+        assertThat(cluster.get(0, "key")).contains("whole");
+        assertThat(cluster.catalog(0).latest().revision()).isGreaterThan(lostRevision);
+        cluster.put(0, "key", "later");
+
+        restart();
+        assertThat(cluster.get(0, "key")).contains("later");
+    }
+
+    private void restart() {
+        cluster.stop(0);
+        cluster.start(0);
     }
 }

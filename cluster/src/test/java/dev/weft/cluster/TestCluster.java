@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,6 +154,40 @@ public final class TestCluster implements AutoCloseable {
                 () -> succeeds(() -> catalog(number)
                         .update(snapshot ->
                                 Transaction.on(snapshot).put(key, value).build())));
+    }
+
+    /** Makes so many small changes. */
+    void count(int number, int changes) {
+        IntStream.range(0, changes).forEach(change -> put(number, "count", String.valueOf(change)));
+    }
+
+    /**
+     * Runs {@code weft recover} until the gateways that were launched have started, since it may come too early for some.
+     *
+     * @return what it printed when it changed something
+     */
+    List<String> recover() {
+        List<String> lines = new ArrayList<>();
+        await("a recovery", () -> {
+            try {
+                lines.addAll(CatalogRecovery.force(gateways, SECRET, true));
+            } catch (ClusterException _) {
+                // No gateway was waiting, or too few answered.
+            }
+            return !lines.isEmpty()
+                    && launches.values().stream()
+                            .allMatch(launch -> launch.node().isDone());
+        });
+        return lines;
+    }
+
+    /** Runs {@code weft recover} where it must change nothing, and returns its error. */
+    String recoveryFailure() {
+        try {
+            throw new AssertionError("The recovery went ahead: " + CatalogRecovery.force(gateways, SECRET, true));
+        } catch (ClusterException e) {
+            return e.getMessage();
+        }
     }
 
     Optional<String> get(int number, String key) {

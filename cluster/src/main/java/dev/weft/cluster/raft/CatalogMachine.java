@@ -191,8 +191,8 @@ final class CatalogMachine extends BaseStateMachine {
         writeFailed(cause);
     }
 
-    private void writeFailed(Throwable cause) {
-        stop("a write to its catalog failed: " + Throwables.getRootCause(cause).getMessage());
+    void writeFailed(Throwable cause) {
+        stop("a write to its catalog failed: " + Throwables.getRootCause(cause));
     }
 
     @Override

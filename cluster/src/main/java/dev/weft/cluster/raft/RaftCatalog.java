@@ -50,7 +50,8 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
     /** The operator's two commands to a waiting gateway. All gateways get the first before any gets the second. */
-    public static final Endpoint<Void, Void> TAKE_BACK = new Endpoint<>("raft.take-back", Void.class, Void.class);
+    public static final Endpoint<Void, String> PREPARE_RECOVERY =
+            new Endpoint<>("raft.prepare-recovery", Void.class, String.class);
 
     public static final Endpoint<Void, RecoveryAnswer> RECOVER =
             new Endpoint<>("raft.recover", Void.class, RecoveryAnswer.class);
@@ -127,7 +128,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
-        rpc.handle(TAKE_BACK, _ -> supervisor.takeBackSetAside());
+        rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));
         rpc.handle(RECOVER, _ -> supervisor.recover());
     }
 

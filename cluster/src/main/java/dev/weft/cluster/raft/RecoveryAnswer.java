@@ -6,9 +6,9 @@ package dev.weft.cluster.raft;
  * @param description continues a sentence that begins with the gateway's address
  */
 public record RecoveryAnswer(boolean changed, String description) {
-    static final RecoveryAnswer NOT_WAITING = new RecoveryAnswer(false, "was not waiting");
+    public static final RecoveryAnswer NOT_WAITING = new RecoveryAnswer(false, "was not waiting");
 
-    static RecoveryAnswer goesOn(String obstacle) {
+    public static RecoveryAnswer goesOn(String obstacle) {
         return new RecoveryAnswer(true, "will go on, although " + obstacle);
     }
 

@@ -239,7 +239,7 @@ final class Replica implements AutoCloseable {
                 doubt = Optional.empty();
             }
         } catch (IOException e) {
-            stop("a write to its catalog failed: " + e.getMessage());
+            machine.writeFailed(e);
         }
     }
 
@@ -437,7 +437,7 @@ final class Replica implements AutoCloseable {
             }
             return true;
         } catch (IOException e) {
-            stop("a write to its catalog failed: " + e.getMessage());
+            machine.writeFailed(e);
             return false;
         }
     }
@@ -448,7 +448,7 @@ final class Replica implements AutoCloseable {
         return gate.mayVote(term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
     }
 
-    AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
                     .setServerReply(RatisTransport.refusal(request.getServerRequest()))
@@ -456,28 +456,47 @@ final class Replica implements AutoCloseable {
                     .setTerm(term())
                     .build();
         }
-        Stream.concat(
-                        Stream.of(LogPosition.of(TermIndex.valueOf(request.getPreviousLog()))),
-                        request.getEntriesList().stream().map(entry -> LogPosition.of(TermIndex.valueOf(entry))))
-                .filter(theirs -> !theirs.equals(LogPosition.NONE) && theirs.index() <= request.getLeaderCommit())
-                .forEach(theirs -> checkSameHistory(request.getLeaderTerm(), theirs, machine.applied()));
-        return server.appendEntries(request);
+        LogPosition applied = machine.applied();
+        Optional<LogPosition> foreign = Stream.concat(
+                        Stream.of(request.getPreviousLog())
+                                .filter(_ -> request.hasPreviousLog())
+                                .map(TermIndex::valueOf),
+                        request.getEntriesList().stream().map(TermIndex::valueOf))
+                .map(LogPosition::of)
+                .filter(theirs -> isOfAnotherHistory(request.getLeaderTerm(), theirs, applied))
+                .findFirst();
+        if (foreign.isEmpty()) {
+            return server.appendEntries(request);
+        }
+        if (foreign.get().index() <= request.getLeaderCommit()) {
+            throw abandon();
+        }
+        // Nothing is given up until a majority has committed that entry, so the leader is asked to show it again.
+        Thread.sleep(100);
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RatisTransport.refusal(request.getServerRequest()))
+                .setResult(AppendResult.INCONSISTENCY)
+                .setTerm(request.getLeaderTerm())
+                .setNextIndex(foreign.get().index() + 1)
+                .build();
     }
 
     /**
-     * Gives this replica's history up, if a leader of a later lineage shows a committed entry that cannot belong to it.
-     * Only a recovery in which this gateway had no part leads there. Ratis replaces entries that have not been applied,
-     * but never the others, and would refuse the leader for ever.
+     * Whether an entry from a leader of a later lineage cannot be in one log with ours. Only a recovery in which this
+     * gateway had no part leads there. Ratis replaces entries that have not been applied, but never the others, and would
+     * refuse that leader for ever.
      */
-    private void checkSameHistory(long leaderTerm, LogPosition committed, LogPosition ours) {
-        boolean contradicts = committed.index() == ours.index()
-                ? committed.term() != ours.term()
-                : committed.index() < ours.index() && committed.term() > ours.term();
-        if (contradicts && Lineage.startOf(leaderTerm) > ours.term()) {
-            abandoned = true;
-            stop("a recovery has given up the history that it holds");
-            throw new ClusterException("This gateway sets its history aside");
-        }
+    private static boolean isOfAnotherHistory(long leaderTerm, LogPosition theirs, LogPosition ours) {
+        boolean contradicts = theirs.index() == ours.index()
+                ? theirs.term() != ours.term()
+                : theirs.index() < ours.index() && theirs.term() > ours.term();
+        return contradicts && Lineage.startOf(leaderTerm) > ours.term();
+    }
+
+    private ClusterException abandon() {
+        abandoned = true;
+        stop("a recovery has given up the history that it holds");
+        return new ClusterException("This gateway sets its history aside");
     }
 
     /**
@@ -496,7 +515,9 @@ final class Replica implements AutoCloseable {
         // Ratis would keep a log that goes beyond the image, with the entries before the image that it contradicts.
         LogPosition image =
                 LogPosition.of(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
-        checkSameHistory(request.getLeaderTerm(), image, last());
+        if (isOfAnotherHistory(request.getLeaderTerm(), image, last())) {
+            throw abandon();
+        }
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
             stalls.progressed();

@@ -136,14 +136,19 @@ final class ReplicaSupervisor implements AutoCloseable {
         return new ClusterException("This gateway is not answering, because " + reason);
     }
 
-    /** The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside. */
-    Void takeBackSetAside() throws IOException, InterruptedException {
+    /**
+     * The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside.
+     *
+     * @return what the gateway was waiting for, if it was
+     */
+    Optional<String> prepareRecovery() throws IOException, InterruptedException {
         Replica replica = replica();
-        Optional<Path> longer = replica.gate().isShut() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
+        Optional<String> obstacle = whyNotAnswering().filter(_ -> replica.gate().isShut());
+        Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
         if (longer.isPresent()) {
             reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
         }
-        return null;
+        return obstacle;
     }
 
     /** The second half of {@code weft recover}. */

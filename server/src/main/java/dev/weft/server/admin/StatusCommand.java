@@ -52,6 +52,13 @@ public final class StatusCommand implements Callable<Integer> {
             up += nodes.getBoolean("serving") ? 1 : 0;
             missingCopies += nodes.getLong("missing_copies");
             rows.add(describe(nodes));
+            if (nodes.getBoolean("gateway")
+                    && !nodes.getBoolean("serving")
+                    && nodes.getString("state").equals("active")) {
+                troubles.add(
+                        "Files that the catalog on %s may name are not deleted until it is back, replaced or drained."
+                                .formatted(nodes.getString("address")));
+            }
             if (nodes.getString("trouble") != null) {
                 troubles.add("Work avoids %s, because %s."
                         .formatted(nodes.getString("address"), nodes.getString("trouble")));

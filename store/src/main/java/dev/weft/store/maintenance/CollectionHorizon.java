@@ -11,8 +11,14 @@ import java.util.Set;
  * @param revision the revision of the round's snapshot
  * @param openLeases the numbers of the writers' leases in that snapshot
  * @param uncertainUpTo files of leases up to this number may be alive though unlisted
+ * @param keptUpTo files of leases up to this number are kept for {@link LaggingGateways}
  */
-record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
+record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo, long keptUpTo) {
+    /** The horizon of a cluster in which no gateway lags. */
+    CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
+        this(revision, openLeases, uncertainUpTo, 0);
+    }
+
     /** Whether this horizon covers the files of all leases that had begun by an earlier revision. */
     boolean coversAllUpTo(long earlier) {
         return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
@@ -25,6 +31,6 @@ record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo
 
     boolean covers(FileRef file) {
         long lease = file.id().lease();
-        return uncertainUpTo < lease && lease <= revision && !openLeases.contains(lease);
+        return Math.max(uncertainUpTo, keptUpTo) < lease && lease <= revision && !openLeases.contains(lease);
     }
 }

@@ -30,6 +30,7 @@ public final class MaintenanceLeadership {
     public MaintenanceLeadership(ClusterNode cluster, Supplier<StoreMaintenance> newMaintenance) {
         this.cluster = cluster;
         this.newMaintenance = newMaintenance;
+        LaggingGateways.serve(cluster);
         cluster.rpc()
                 .handle(
                         STATUS,

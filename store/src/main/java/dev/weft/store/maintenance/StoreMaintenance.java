@@ -44,6 +44,7 @@ public final class StoreMaintenance {
     private final Function<FileRef, Manifest> manifests;
     private final Reachability live = new Reachability();
     private final LeaseCensus census;
+    private final LaggingGateways laggingGateways;
     private final LiveListSender lists;
     private final GroupMover mover;
     private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of());
@@ -63,6 +64,7 @@ public final class StoreMaintenance {
         this.executor = executor;
         this.manifests = manifests;
         this.census = new LeaseCensus(cluster, executor, grace);
+        this.laggingGateways = new LaggingGateways(cluster, executor);
         this.lists = new LiveListSender(cluster.rpc(), live, random);
         this.mover = new GroupMover(cluster, grace);
     }
@@ -73,7 +75,8 @@ public final class StoreMaintenance {
         lists.nextRound();
         live.update(claimed.roots(), snapshot.revision(), this::childrenOf);
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
-        var horizon = new CollectionHorizon(snapshot.revision(), claimed.openLeases(), uncertainUpTo);
+        var horizon = new CollectionHorizon(
+                snapshot.revision(), claimed.openLeases(), uncertainUpTo, laggingGateways.keptUpTo(snapshot));
 
         List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));

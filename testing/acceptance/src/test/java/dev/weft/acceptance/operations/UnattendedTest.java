@@ -2,11 +2,14 @@ package dev.weft.acceptance.operations;
 
 import static dev.weft.acceptance.operations.Pages.metric;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.base.FanOut;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
@@ -162,6 +165,32 @@ final class UnattendedTest {
             Await.until("it is not ready", () -> Pages.get(follower, "/ready").statusCode() == 503);
             assertThat(Pages.get(follower, "/health").statusCode()).isEqualTo(200);
             assertThat(metric(follower, "jvm_memory_used_bytes")).isNotEmpty();
+        } finally {
+            others.forEach(LocalNode::resume);
+        }
+    }
+
+    /** Trino restarts a listing that fails, and looks at the attached catalogs many times for it. */
+    @Test
+    void withoutAMajorityListingsFailWithinTheDocumentedTimeAndJobsAreStillShown() {
+        LocalNode follower = cluster.node((leader.index() + 1) % 3);
+        List<String> listings =
+                List.of("SHOW SCHEMAS", "SELECT * FROM system.jdbc.tables", "SELECT * FROM system.jdbc.columns");
+        listings.forEach(sql::rows);
+        List<LocalNode> others = cluster.nodes().stream()
+                .filter(node -> node.index() != follower.index())
+                .toList();
+        others.forEach(LocalNode::pause);
+        try {
+            Await.until("it is not ready", () -> Pages.get(follower, "/ready").statusCode() == 503);
+            long began = System.nanoTime();
+            FanOut.run(listings, listing -> {
+                try (Sql session = cluster.connect(follower.index())) {
+                    assertThatThrownBy(() -> session.rows(listing)).hasMessageContaining("The catalog is unavailable");
+                }
+            });
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(40));
+            assertThat(sql.rows("SELECT count(*) FROM system.jobs")).hasSize(1);
         } finally {
             others.forEach(LocalNode::resume);
         }

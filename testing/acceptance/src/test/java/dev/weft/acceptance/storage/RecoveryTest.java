@@ -13,6 +13,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.PortRange;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -59,6 +61,7 @@ final class RecoveryTest {
     private final Map<Integer, CompletableFuture<Node>> nodes = new ConcurrentHashMap<>();
     private Path root;
     private Lease survivingLease;
+    private FileRef freedByLostChange;
     private FileRef inLostGroup;
     private Transaction fromLostHistory;
 
@@ -67,6 +70,10 @@ final class RecoveryTest {
         root = directory;
         launch(0, 1, 2, 3, 4, 5);
         nodes.values().forEach(CompletableFuture::join);
+        try (OpenLease open = store().openLease("known to all")) {
+            freedByLostChange = write(open.lease());
+            commit(open.lease(), "freed", freedByLostChange);
+        }
         survivingLease = store().openLease("begun before the loss").lease();
         await("the third gateway", () -> node(2).cluster.catalog().snapshot().revision() >= survivingLease.number());
         stop(2);
@@ -80,6 +87,8 @@ final class RecoveryTest {
                                     .build())
                             .committed());
         }
+        catalog().update(snapshot -> Transaction.on(snapshot).delete("freed").build());
+        collectNewGarbage();
         inLostGroup = write(survivingLease);
         fromLostHistory = Transaction.on(catalog().snapshot()).put("late", 1).build();
 
@@ -89,10 +98,31 @@ final class RecoveryTest {
         }
         launch(0, 1, 2);
         await("the recovery", () -> {
+            if (nodes.values().stream().allMatch(CompletableFuture::isDone)) {
+                return true;
+            }
             CatalogRecovery.force(gateways, Secret.NONE, false);
-            return nodes.values().stream().allMatch(CompletableFuture::isDone);
+            return false;
         });
         await("a read", () -> node(0).cluster.catalog().snapshot().get("lost").isEmpty());
+    }
+
+    /** Goes on until a file that was written while the third gateway was down has been deleted. */
+    private void collectNewGarbage() {
+        List<FileRef> garbage = new ArrayList<>();
+        await("a collection", () -> {
+            try (OpenLease open = store().openLease("garbage")) {
+                garbage.add(write(open.lease()));
+            }
+            IntStream.range(0, 2).forEach(this::maintain);
+            Map<FileRef, List<Member>> holders = store().locate(garbage);
+            return garbage.stream()
+                    .anyMatch(file -> holders.getOrDefault(file, List.of()).isEmpty());
+        });
+    }
+
+    private void maintain(int gateway) {
+        node(gateway).store.periodicTasks().getFirst().step().run();
     }
 
     @AfterAll
@@ -113,19 +143,19 @@ final class RecoveryTest {
         assertThat(node(0).store.readAll(kept)).isEqualTo(BYTES);
 
         await("a collection", () -> {
-            IntStream.range(0, 3)
-                    .forEach(gateway -> node(gateway)
-                            .store
-                            .periodicTasks()
-                            .getFirst()
-                            .step()
-                            .run());
+            IntStream.range(0, 3).forEach(this::maintain);
             return store().locate(List.of(garbage))
                     .getOrDefault(garbage, List.of())
                     .isEmpty();
         });
         assertThat(store().locate(List.of(kept)).get(kept)).hasSize(3);
         assertThat(node(0).store.readAll(kept)).isEqualTo(BYTES);
+    }
+
+    @Test
+    void theFilesThatTheSurvivorNamesAreStillThere() {
+        assertThat(catalog().snapshot().get("freed")).isPresent();
+        assertThat(node(0).store.readAll(freedByLostChange)).isEqualTo(BYTES);
     }
 
     @Test

@@ -72,12 +72,13 @@ public final class Rig implements AutoCloseable {
         return nodes().subList(0, blueprint.gateways());
     }
 
+    /** Runs {@code weft recover}, which fails while too few gateways answer, and again once none is waiting. */
     public void recoverCatalog() {
         List<String> words = new ArrayList<>(List.of("recover", "--gateways=" + gateways, "--secret-file=" + secret));
         if (blueprint.guarded()) {
             words.add("--encrypt");
         }
-        Distribution.weft(words, Map.of()).orThrow();
+        Distribution.weft(words, Map.of());
     }
 
     /**

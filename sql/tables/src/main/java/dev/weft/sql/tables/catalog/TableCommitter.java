@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.catalog;
 
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
+import static io.trino.spi.StandardErrorCode.USER_CANCELED;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Striped;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -61,11 +63,17 @@ public final class TableCommitter {
 
     /** Applies a rule exactly once, or fails saying whether it may have been applied. */
     public void apply(Consumer<Transaction.Builder> rule) {
-        patiently(() -> catalog.update(snapshot -> {
-            Transaction.Builder change = Transaction.on(snapshot);
-            rule.accept(change);
-            return change.build();
-        }));
+        apply(Deadline.after(PATIENCE), rule);
+    }
+
+    private void apply(Deadline deadline, Consumer<Transaction.Builder> rule) {
+        patiently(
+                deadline,
+                () -> catalog.update(snapshot -> {
+                    Transaction.Builder change = Transaction.on(snapshot);
+                    rule.accept(change);
+                    return change.build();
+                }));
     }
 
     /**
@@ -116,11 +124,13 @@ public final class TableCommitter {
         Set<FileRef> removed = Set.copyOf(changes.removed());
         Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
         Lock turn = turns.get(seen.id());
-        turn.lock();
-        try (PinnedSnapshot pin = patiently(store::pin)) {
+        // Those who queue behind a commit that waits for a majority are waiting for it too.
+        Deadline deadline = Deadline.after(PATIENCE);
+        boolean hasTurn = awaitTurn(turn, deadline);
+        try (PinnedSnapshot pin = patiently(deadline, store::pin)) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
                     TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
-            apply(change -> {
+            apply(deadline, change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 List<Subtree> before = table.current().roots();
                 List<Subtree> roots = new ArrayList<>();
@@ -149,7 +159,19 @@ public final class TableCommitter {
                         roots);
             });
         } finally {
-            turn.unlock();
+            if (hasTurn) {
+                turn.unlock();
+            }
+        }
+    }
+
+    /** Taking turns only spares conflicts, so a commit whose turn does not come in time goes ahead without it. */
+    private static boolean awaitTurn(Lock turn, Deadline deadline) {
+        try {
+            return turn.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TrinoException(USER_CANCELED, "The statement was cancelled; nothing was changed", e);
         }
     }
 
@@ -239,8 +261,7 @@ public final class TableCommitter {
      * Repeats a call to the catalog through an outage. The statement's work is done by now, so it waits longer than
      * others for a majority of the gateways.
      */
-    private static <T> T patiently(Supplier<T> call) {
-        Deadline deadline = Deadline.after(PATIENCE);
+    private static <T> T patiently(Deadline deadline, Supplier<T> call) {
         while (true) {
             try {
                 return call.get();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
@@ -26,6 +27,7 @@ import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -164,6 +166,32 @@ final class TableCommitterTest {
         insert();
 
         assertThat(table().current().files()).isEqualTo(1);
+    }
+
+    /** Each would otherwise begin its own half minute when the one before it had given up. */
+    @Test
+    void writesThatQueueWithoutAMajorityGiveUpTogether() {
+        Table seen = table();
+        Store withoutMajority = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (method.getName().equals("pin")) {
+                throw new CatalogUnavailable("No majority answers");
+            }
+            return method.invoke(store, arguments);
+        });
+        committer = new TableCommitter(node.catalog(), withoutMajority, new ManifestTree(store, 1 << 24));
+        FileChanges changes =
+                new FileChanges(List.of(), DistinctCounts.NONE, List.of(new FileRef(new FileId(1, 1), 1, 1, 0, false)));
+        long began = System.nanoTime();
+
+        try (OpenLease open = store.openLease("test")) {
+            FanOut.run(
+                    List.of(1, 2, 3),
+                    _ -> assertThatThrownBy(() -> committer.change(
+                                    NAME, seen, TableOperation.CHANGE, open.lease(), changes, _ -> true))
+                            .hasMessageStartingWith("Nothing was changed"));
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(60));
     }
 
     private void create(boolean replace) {

@@ -2,8 +2,11 @@ package dev.weft.sql.trino.attach;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.tables.attached.AttachedCatalog;
 import io.airlift.log.Logger;
 import io.trino.connector.CatalogConnector;
@@ -17,6 +20,7 @@ import io.trino.spi.catalog.CatalogName;
 import io.trino.spi.catalog.CatalogProperties;
 import io.trino.spi.catalog.CatalogStore;
 import io.trino.spi.connector.ConnectorName;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +46,15 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
      */
     private final Map<CatalogHandle, CatalogConnector> attached = new ConcurrentHashMap<>();
 
+    private final Membership membership;
+    private volatile Deadline outageForgotten = Deadline.after(Duration.ZERO);
+
     @Inject
     AttachedCatalogManager(
             ClusterNode node, CatalogStore store, CatalogFactory factory, @ForStartup Executor executor) {
         super(store, factory, executor);
         this.records = node.catalog();
+        this.membership = node.membership();
         this.versions = store;
         this.factory = factory;
     }
@@ -110,12 +118,17 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
 
     /**
      * The cluster's records, or without a majority the last that are known. Catalogs can then still be listed, but
-     * nobody who needs a password can use one.
+     * nobody who needs a password can use one. A listing looks many times, so once a look has waited in vain, the next
+     * ones do not wait again while there is still no leader.
      */
     private Snapshot snapshot() {
+        if (!outageForgotten.passed() && membership.leader().isEmpty()) {
+            return records.latest();
+        }
         try {
             return records.snapshot();
         } catch (CatalogUnavailable _) {
+            outageForgotten = Deadline.after(CatalogRetries.PATIENCE.multipliedBy(4));
             return records.latest();
         }
     }

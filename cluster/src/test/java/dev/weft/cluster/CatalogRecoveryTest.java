@@ -1,0 +1,233 @@
+package dev.weft.cluster;
+
+import static dev.weft.cluster.TestCluster.await;
+import static dev.weft.cluster.TestCluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Removals;
+import dev.weft.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code weft recover} does and refuses, and gateways that are absent, old, moved or drained. */
+@Execution(ExecutionMode.CONCURRENT)
+final class CatalogRecoveryTest {
+    private TestCluster cluster;
+
+    @TempDir
+    Path root;
+
+    private void start(int gateways, int workers) {
+        cluster = new TestCluster(root, gateways, workers);
+        cluster.put(0, "key", "first");
+        IntStream.range(0, gateways).forEach(gateway -> cluster.get(gateway, "key"));
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aRecoveryWithoutTheOnlySurvivorIsRefused() throws IOException {
+        start(3, 0);
+        assertThat(cluster.recoveryFailure()).startsWith("Nothing was recovered");
+        cluster.stop(0, 1, 2);
+        cluster.wipe(1);
+        cluster.wipe(2);
+        cluster.launch(1, 2);
+        await(
+                "the refusal",
+                () -> cluster.recoveryFailure().contains("none of the gateways that answer has a catalog"));
+
+        cluster.launch(0);
+        cluster.recover();
+        assertThat(cluster.get(1, "key")).contains("first");
+    }
+
+    @Test
+    void aRecoveryTakesBackCatalogsThatWereSetAside() throws IOException {
+        start(3, 0);
+        cluster.stop(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            CatalogFiles files = CatalogFiles.of(cluster, gateway);
+            Files.move(
+                    files.root(),
+                    Files.createDirectory(files.cluster().resolve("damaged-1")).resolve("raft"));
+        }
+        cluster.launch(0, 1, 2);
+        cluster.recover();
+        assertThat(cluster.get(1, "key")).contains("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cut off", "stopped"})
+    void aGatewayThatMissedARecoveryNeverShowsItsHistoryAndRejoins(String absence) throws IOException {
+        start(3, 0);
+        cluster.stop(2);
+        cluster.count(0, 150);
+        cluster.put(0, "key", "given up");
+        cluster.isolate(0);
+        if (absence.equals("stopped")) {
+            cluster.stop(0);
+        }
+        cluster.stop(1);
+        cluster.wipe(1);
+        cluster.launch(1, 2);
+        cluster.recover();
+        cluster.put(1, "key", "newest");
+
+        cluster.heal();
+        if (absence.equals("stopped")) {
+            cluster.start(0);
+        }
+        Catalog returned = cluster.catalog(0);
+        await(
+                "a read",
+                () -> succeeds(() ->
+                        assertThat(returned.snapshot().get("key", String.class)).contains("newest")));
+        assertThat(CatalogFiles.of(cluster, 0).setAside())
+                .singleElement()
+                .asString()
+                .startsWith("abandoned-");
+    }
+
+    @Test
+    void aWorkerWhoseJoiningWasGivenUpJoinsAgain() throws IOException {
+        start(3, 0);
+        cluster.stop(2);
+        cluster.start(3);
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.launch(0, 1, 2);
+        cluster.recover();
+        String worker = cluster.node(3).self().id();
+        await(
+                "the worker to join",
+                () -> Member.in(cluster.catalog(2).latest(), worker).isPresent());
+    }
+
+    @Test
+    void theOnlyGatewayOnAnOldDiskConfirmsNothingUntilTheOperatorDecides() throws IOException {
+        start(1, 1);
+        putTheGatewayBack(() -> {});
+        cluster.launch(0);
+        assertThatThrownBy(cluster.catalog(1)::snapshot).isInstanceOf(CatalogUnavailable.class);
+
+        assertThat(cluster.recover()).singleElement().asString().contains("its disk is an old copy");
+        assertThat(cluster.get(1, "key")).contains("first");
+        cluster.put(1, "key", "later");
+        cluster.stop(0);
+        cluster.start(0);
+        assertThat(cluster.get(1, "key")).contains("later");
+    }
+
+    @Test
+    void aWorkerThatComesLateStillShowsUpAnOldDisk() throws IOException {
+        start(1, 1);
+        // A worker tells the gateway what it has seen, and so sees more, each time that it joins.
+        putTheGatewayBack(() -> {
+            cluster.stop(1);
+            cluster.start(1);
+            cluster.stop(1);
+        });
+        cluster.start(0);
+        cluster.count(0, 30);
+        cluster.launch(1);
+        await("the gateway to stop answering", () -> !succeeds(cluster.catalog(0)::snapshot));
+
+        cluster.stop(0, 1);
+        cluster.launch(0);
+        assertThat(cluster.recover()).singleElement().asString().contains("its disk is an old copy");
+        cluster.start(1);
+    }
+
+    private void putTheGatewayBack(Runnable justBefore) throws IOException {
+        cluster.stop(0);
+        cluster.backUp(0);
+        cluster.start(0);
+        cluster.put(0, "key", "forgotten");
+        long revision = cluster.catalog(0).latest().revision();
+        await("the worker to see it", () -> cluster.catalog(1).latest().revision() >= revision);
+        justBefore.run();
+        cluster.stop(0);
+        cluster.restore(0);
+    }
+
+    @Test
+    void theOnlyGatewayMovesToAnotherAddress() throws IOException {
+        start(1, 0);
+        cluster.stop(0);
+        Files.move(cluster.directory(0), cluster.directory(1));
+        cluster.nameGateways(1);
+        cluster.launch(1);
+        cluster.recover();
+        cluster.put(1, "later", "change");
+        cluster.stop(1);
+        cluster.start(1);
+        assertThat(cluster.get(1, "key")).contains("first");
+    }
+
+    @Test
+    void aGatewayBecomesAWorkerOnlyOnceItIsDrained() throws IOException {
+        start(3, 0);
+        String moved = cluster.node(2).self().id();
+        cluster.stop(2);
+        Files.move(cluster.directory(2), cluster.directory(5));
+        assertThatThrownBy(() -> cluster.start(5)).hasMessageContaining("weft drain");
+
+        drain(moved, 0);
+        cluster.start(5);
+        cluster.nameGateways(0, 1, 3);
+        cluster.start(3);
+    }
+
+    @Test
+    void aDrainedGatewayThatLeadsHandsTheLeadOver() {
+        start(3, 0);
+        int drained = cluster.awaitLeaderAmong(0, 1, 2);
+        int other = (drained + 1) % 3;
+        String id = cluster.node(drained).self().id();
+        Catalog catalog = cluster.catalog(other);
+        await(
+                "its removal",
+                () -> succeeds(
+                        () -> catalog.update(snapshot -> Member.in(snapshot, id).isPresent()
+                                ? Removals.of(snapshot, id)
+                                : Transaction.on(snapshot).build())));
+        cluster.awaitLeaderAmong(other, (drained + 2) % 3);
+    }
+
+    /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */
+    @Test
+    @KnownBug(value = "restart-with-a-gateway-down-stops-the-catalog", failsWith = "two gateways of three serve")
+    void twoGatewaysWithSoundDisksServeWhileTheThirdIsDown() {
+        start(3, 0);
+        cluster.stop(2, 1);
+        cluster.launch(1);
+        assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(cluster.catalog(0)::snapshot)))
+                .as("two gateways of three serve")
+                .isTrue();
+    }
+
+    private void drain(String dead, int through) {
+        await("its death", () -> !cluster.node(through).membership().isAlive(dead));
+        cluster.get(through, "key");
+        cluster.node(through).membership().remove(dead);
+    }
+}
