@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.assignment;
 
+import io.trino.spi.type.RowType;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
 import com.google.inject.Inject;
@@ -103,8 +104,15 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
         }
         List<Type> parts = StoredType.parts(from);
         return IntStream.range(0, parts.size())
-                .allMatch(part ->
+                .allMatch(part -> keepsName(from, to, part) &&
                         keepsEveryValue(parts.get(part), StoredType.parts(to).get(part)));
+    }
+
+    /** Rows are cast field by field in their order, which would show one field's value under another's name. */
+    private static boolean keepsName(Type from, Type to, int part) {
+        return !(from instanceof RowType actual && to instanceof RowType declared)
+                || declared.getFields().get(part).getName().stream()
+                        .allMatch(name -> actual.getFields().get(part).getName().stream().allMatch(name::equalsIgnoreCase));
     }
 
     private static Statement encloseValues(Statement statement) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.plan;
 
+import dev.weft.sql.trino.mend.SubqueryComparisons;
 import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.admission.WeighPlans;
@@ -41,14 +42,12 @@ public final class Optimizers implements PlanOptimizersFactory {
             WorkerWait workerWait,
             WeighPlans weighPlans,
             ViewBarriers barriers,
-            PlannerContext planner,
-            RuleStatsRecorder ruleStats,
-            StatsCalculator statistics,
-            CostCalculator costs) {
+            PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         var twins = new Twins(metadata);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
+        optimizers.add(indexOf("Phase2", optimizers) + 1, new SubqueryComparisons(planner));
         optimizers.add(
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
@@ -58,8 +57,6 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new WhenRepeatable(new RefuseNondeterminism()),
                 new WhenRepeatable(new MakeAggregatesExact(metadata)),
                 new WhenRepeatable(new OrderAggregateResults(twins)),
-                new SplitTimestampCasts(rules ->
-                        new IterativeOptimizer("SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),

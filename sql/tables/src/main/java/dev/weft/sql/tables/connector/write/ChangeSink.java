@@ -93,7 +93,7 @@ final class ChangeSink implements ConnectorMergeSink {
                         .toArray();
                 rowsBefore += page.getPositionCount();
                 if (survivors.length > 0) {
-                    sink.appendPage(page.getPage().getPositions(survivors, 0, survivors.length));
+                    sink.copy(page.getPage().getPositions(survivors, 0, survivors.length));
                 }
             }
         }

@@ -1,5 +1,9 @@
 package dev.weft.sql.tables.connector.write;
 
+import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
+import dev.weft.sql.tables.catalog.TableColumn;
+import io.trino.spi.block.Block;
+import io.trino.spi.TrinoException;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
@@ -74,7 +78,25 @@ final class TableSink implements ConnectorPageSink {
     }
 
     @Override
-    public synchronized CompletableFuture<?> appendPage(Page page) {
+    public CompletableFuture<?> appendPage(Page page) {
+        // The engine checks this too, in the plan, where a faulty rule can remove the check.
+        List<TableColumn> columns = write.definition().columns();
+        for (int channel = 0; channel < columns.size(); channel++) {
+            Block values = page.getBlock(channel);
+            if (!columns.get(channel).nullable()
+                    && values.mayHaveNull()
+                    && IntStream.range(0, page.getPositionCount()).anyMatch(values::isNull)) {
+                throw new TrinoException(
+                        CONSTRAINT_VIOLATION,
+                        "NULL value not allowed for NOT NULL column: " + columns.get(channel).name());
+            }
+        }
+        copy(page);
+        return NOT_BLOCKED;
+    }
+
+    /** Writes rows that the table already holds, without judging them again. */
+    synchronized void copy(Page page) {
         checkNotAborted();
         split(page).forEach((slot, positions) -> {
             PendingFile file = pending.computeIfAbsent(
@@ -96,7 +118,6 @@ final class TableSink implements ConnectorPageSink {
                     pending.keySet(),
                     Comparator.comparingLong(slot -> pending.get(slot).heapBytes())));
         }
-        return NOT_BLOCKED;
     }
 
     @Override

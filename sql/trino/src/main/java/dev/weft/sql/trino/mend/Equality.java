@@ -1,0 +1,30 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.RealType.REAL;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.NumberType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.TimeWithTimeZoneType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.Type;
+
+/** The ways in which {@code =} can surprise, by type. */
+final class Equality {
+    private Equality() {}
+
+    /** Whether {@code =} can be NULL between two values that are not, because a part of one is. */
+    static boolean canBeUnknown(Type type) {
+        return type instanceof RowType || type instanceof ArrayType || type instanceof MapType;
+    }
+
+    static boolean hasNaN(Type type) {
+        return type.equals(DOUBLE) || type.equals(REAL) || type instanceof NumberType;
+    }
+
+    /** Whether equal values can differ in their bits, as the two zeros do, or one instant in two zones. */
+    static boolean ignoresSomeBits(Type type) {
+        return hasNaN(type) || type instanceof TimeWithTimeZoneType || type instanceof TimestampWithTimeZoneType;
+    }
+}

@@ -1,0 +1,213 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import java.util.ArrayList;
+import io.trino.sql.ir.Bind;
+import io.trino.sql.ir.Cast;
+import io.trino.spi.type.CharType;
+import io.trino.sql.ir.ComparisonOperator;
+import java.time.Duration;
+import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.ExpressionRewriter;
+import io.trino.sql.ir.ExpressionTreeRewriter;
+import io.trino.sql.ir.FieldReference;
+import io.trino.sql.ir.In;
+import java.time.Instant;
+import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.ir.IsNull;
+import io.trino.sql.ir.Lambda;
+import io.trino.sql.ir.Let;
+import java.util.List;
+import java.lang.invoke.MethodHandle;
+import java.util.Optional;
+import io.trino.sql.PlannerContext;
+import io.trino.Session;
+import java.util.Set;
+import io.airlift.slice.Slice;
+import io.trino.spi.type.StandardTypes;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.optimizations.SymbolMapper;
+import io.trino.sql.planner.SymbolsExtractor;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
+
+import io.trino.sql.ir.IrExpressions.Comparison;
+import java.time.zone.ZoneOffsetTransition;
+import io.airlift.slice.SliceUtf8;
+
+/** Mends the rules by which Trino simplifies, copies and compiles expressions. */
+public final class ExpressionMends {
+    private ExpressionMends() {}
+
+    /** The rule turns consecutive values into a range, and would let a NULL among them match NULL. */
+    @Mend("sql/ir/optimizer/rule/SimplifyContinuousInValues.apply")
+    public static Object keepListWithNull(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        return expression instanceof In in && in.valueList().stream().anyMatch(IrExpressions::isConstantNull)
+                ? Optional.empty()
+                : original.invoke(rule, expression, session, symbols, bindings);
+    }
+
+    /** The rule takes a value to be in any list that names it, which NaN is not. */
+    @Mend("sql/ir/optimizer/rule/RemoveRedundantInItems.apply")
+    public static Object keepListWithOwnValue(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        return expression instanceof In(Expression value, List<Expression> list)
+                        && (Equality.hasNaN(value.type()) || Equality.canBeUnknown(value.type()))
+                        && list.contains(value)
+                ? Optional.empty()
+                : original.invoke(rule, expression, session, symbols, bindings);
+    }
+
+    /** A short list is compiled to a switch on the bits of any type that is held in a {@code long}. */
+    @Mend("sql/gen/InCodeGenerator.checkSwitchGenerationCase")
+    public static Object compareListByValue(MethodHandle original, Type type, List<Expression> list) throws Throwable {
+        return original.invoke(unlessBitsDiffer(type), list);
+    }
+
+    @Mend("sql/gen/columnar/InColumnarFilterGenerator.useSwitchCaseGeneration")
+    public static boolean filterListByValue(MethodHandle original, Type type, List<Expression> list) throws Throwable {
+        return (boolean) original.invoke(unlessBitsDiffer(type), list);
+    }
+
+    /** For doubles, Trino chooses a way that calls the type's own {@code =}. */
+    private static Type unlessBitsDiffer(Type type) {
+        return Equality.ignoresSomeBits(type) ? DOUBLE : type;
+    }
+
+    /**
+     * A comparison of rows is NULL if a field is. Only the inference of equalities asks about columns that are not NULL,
+     * and it may go on as before, since it reasons from comparisons that are true.
+     */
+    @Mend("sql/ir/IrExpressions.mayBeNull")
+    public static boolean mayBeNull(
+            MethodHandle original, PlannerContext planner, Expression expression, boolean columnsMayBeNull)
+            throws Throwable {
+        return (columnsMayBeNull && comparesParts(expression))
+                || (boolean) original.invoke(planner, expression, columnsMayBeNull);
+    }
+
+    /** The rule would ask only whether one of the two rows is NULL as a whole. */
+    @Mend("sql/ir/optimizer/rule/EvaluateIsNull.apply")
+    public static Object keepTestOfComparedRows(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        return expression instanceof IsNull(Expression value) && comparesParts(value)
+                ? Optional.empty()
+                : original.invoke(rule, expression, session, symbols, bindings);
+    }
+
+    private static boolean comparesParts(Expression expression) {
+        if (expression instanceof In in) {
+            return Equality.canBeUnknown(in.value().type());
+        }
+        return IrExpressions.matchComparison(expression) instanceof Comparison comparison
+                && comparison.operator() != ComparisonOperator.IDENTICAL
+                && Equality.canBeUnknown(comparison.left().type());
+    }
+
+    /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */
+    @Mend("sql/ir/IrExpressions.mayFail")
+    public static boolean mayFail(MethodHandle original, PlannerContext planner, Expression expression)
+            throws Throwable {
+        boolean overlooked = switch (expression) {
+            case FieldReference field -> IrExpressions.mayFail(planner, field.base());
+            case Cast cast -> cast.expression().type().getBaseName().equals(StandardTypes.JSON);
+            default ->
+                comparesParts(expression)
+                        && (IrExpressions.matchComparison(expression) instanceof Comparison.LessThan
+                                || IrExpressions.matchComparison(expression) instanceof Comparison.LessThanOrEqual);
+        };
+        return overlooked || (boolean) original.invoke(planner, expression);
+    }
+
+    /** The rule looks neither at what the lambda extracts from, nor at the type of the elements. It is switched off. */
+    @Mend("sql/ir/optimizer/rule/SpecializeTransformWithJsonParse.apply")
+    public static Object keepTransformOfJson(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings) {
+        return Optional.empty();
+    }
+
+    /** A cast that loses something must not be moved from a column to the constant that it is compared with. */
+    @Mend("sql/planner/iterative/rule/UnwrapCastInComparison$Visitor.hasInjectiveImplicitCoercion")
+    public static boolean castLosesNothing(MethodHandle original, Object rule, Type from, Type to, Object constant)
+            throws Throwable {
+        boolean rounds = from instanceof TimestampType plain
+                && to instanceof TimestampWithTimeZoneType zoned
+                && zoned.getPrecision() < plain.getPrecision();
+        boolean trims = from instanceof VarcharType && to instanceof CharType;
+        return !rounds && !trims && (boolean) original.invoke(rule, from, to, constant);
+    }
+
+    /** Around a change of the clocks, local times are not in the order of their instants. */
+    @Mend("sql/planner/iterative/rule/UnwrapCastInComparison.isTimestampToTimestampWithTimeZoneInjectiveAt")
+    public static boolean clocksAreSteady(MethodHandle original, ZoneId zone, Instant instant) {
+        ZoneRules rules = zone.getRules();
+        return !isNear(rules.previousTransition(instant.plusNanos(1)), instant)
+                && !isNear(rules.nextTransition(instant), instant);
+    }
+
+    private static boolean isNear(ZoneOffsetTransition change, Instant instant) {
+        return change != null
+                && Duration.between(change.getInstant(), instant).abs().compareTo(change.getDuration().abs()) <= 0;
+    }
+
+    /** A prefix that is longer than the column's type is no value of that type, and so cannot bound a range. */
+    @Mend("sql/planner/DomainTranslator$Visitor.createRangeDomain")
+    public static Object rangeOfPrefix(MethodHandle original, Object translator, Type type, Slice prefix)
+            throws Throwable {
+        return type instanceof VarcharType text && !text.isUnbounded() && SliceUtf8.countCodePoints(prefix) > text.getBoundedLength()
+                ? Optional.empty()
+                : original.invoke(translator, type, prefix);
+    }
+
+    /** A lambda would capture the names that a {@code Let} inside it binds, as if they were columns. */
+    @Mend("sql/planner/iterative/rule/LambdaCaptureDesugaringRewriter$Visitor.rewriteLambda")
+    public static Expression captureOnlyWhatIsUsed(
+            MethodHandle original, Object visitor, Lambda lambda, Object context, Object rewriter) throws Throwable {
+        Expression rewritten = (Expression) original.invoke(visitor, lambda, context, rewriter);
+        if (!(rewritten instanceof Bind(List<Expression> captured, Lambda function))) {
+            return rewritten;
+        }
+        Set<Symbol> used = SymbolsExtractor.extractUnique(function.body());
+        List<Expression> values = new ArrayList<>();
+        List<Symbol> parameters = new ArrayList<>();
+        for (int index = 0; index < captured.size(); index++) {
+            if (used.contains(function.arguments().get(index))) {
+                values.add(captured.get(index));
+                parameters.add(function.arguments().get(index));
+            }
+        }
+        parameters.addAll(lambda.arguments());
+        Lambda pruned = new Lambda(parameters, function.body());
+        return values.isEmpty() ? pruned : new Bind(values, pruned);
+    }
+
+    /** When a plan is copied, the uses of a name that a {@code Let} binds are renamed, and the name itself is not. */
+    @Mend("sql/planner/optimizations/SymbolMapper.map")
+    public static Expression renameBoundNames(MethodHandle original, Object mapper, Expression expression)
+            throws Throwable {
+        return ExpressionTreeRewriter.rewriteWith(
+                new BoundNames((SymbolMapper) mapper), (Expression) original.invoke(mapper, expression));
+    }
+
+    private static final class BoundNames extends ExpressionRewriter<Void> {
+        private final SymbolMapper mapper;
+
+        BoundNames(SymbolMapper mapper) {
+            this.mapper = mapper;
+        }
+
+        @Override
+        public Expression rewriteLet(Let let, Void context, ExpressionTreeRewriter<Void> tree) {
+            return new Let(
+                    mapper.map(let.name()), tree.rewrite(let.value(), context), tree.rewrite(let.body(), context));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.weft.sql.trino.mend;
+
+import io.trino.spi.block.Block;
+import io.trino.operator.scalar.BlockSet;
+import io.trino.spi.type.DecimalConversions;
+import io.trino.spi.type.Int128;
+import java.util.stream.IntStream;
+import io.trino.type.LikePattern;
+import io.trino.spi.type.LongTimestamp;
+import java.lang.invoke.MethodHandle;
+import io.airlift.slice.Slice;
+import io.trino.spi.type.Type;
+
+import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
+
+import io.trino.type.BlockTypeOperators.BlockPositionHashCode;
+import io.trino.type.BlockTypeOperators.BlockPositionIsIdentical;
+
+/** Mends functions and casts that give wrong values. */
+public final class FunctionMends {
+    private FunctionMends() {}
+
+    /** The cast multiplies before it checks the precision, so a product that wraps round can seem to fit. */
+    @Mend("spi/type/DecimalConversions.shortToShortCast")
+    public static long rescaleDecimal(
+            MethodHandle original,
+            long value,
+            long fromPrecision,
+            long fromScale,
+            long toPrecision,
+            long toScale,
+            long factor,
+            long halfFactor)
+            throws Throwable {
+        if (toScale > fromScale && Math.multiplyHigh(value, factor) != (value * factor) >> 63) {
+            // The cast of wide decimals does not wrap round, and fails with the usual error.
+            return DecimalConversions.longToShortCast(
+                    Int128.valueOf(value), fromPrecision, fromScale, toPrecision, toScale);
+        }
+        return (long) original.invokeExact(value, fromPrecision, fromScale, toPrecision, toScale, factor, halfFactor);
+    }
+
+    /** The cast is right only from 1970 on, so it is given the same time of the first day. */
+    @Mend("operator/scalar/timestamp/TimestampToTimeCast.cast")
+    public static long timeOfDay(MethodHandle original, long fromPrecision, long toPrecision, long micros)
+            throws Throwable {
+        return (long) original.invokeExact(fromPrecision, toPrecision, Math.floorMod(micros, MICROSECONDS_PER_DAY));
+    }
+
+    @Mend("operator/scalar/timestamp/TimestampToTimeCast.cast")
+    public static long timeOfDay(MethodHandle original, long toPrecision, LongTimestamp timestamp) throws Throwable {
+        long micros = Math.floorMod(timestamp.getEpochMicros(), MICROSECONDS_PER_DAY);
+        return (long) original.invokeExact(toPrecision, new LongTimestamp(micros, timestamp.getPicosOfMicro()));
+    }
+
+    /** With nothing to take away, the function would keep the duplicates. */
+    @Mend("operator/scalar/ArrayExceptFunction.except")
+    public static Block arrayExcept(
+            MethodHandle original,
+            Type type,
+            BlockPositionIsIdentical identical,
+            BlockPositionHashCode hash,
+            Block array,
+            Block unwanted)
+            throws Throwable {
+        if (unwanted.getPositionCount() > 0) {
+            return (Block) original.invokeExact(type, identical, hash, array, unwanted);
+        }
+        BlockSet seen = new BlockSet(identical, hash, array.getPositionCount());
+        int[] firsts = IntStream.range(0, array.getPositionCount())
+                .filter(position -> seen.add(array, position))
+                .toArray();
+        return array.copyPositions(firsts, 0, firsts.length);
+    }
+
+    /** One of Trino's matchers never finds a character of the pattern that takes two {@code char}s, such as an emoji. */
+    @Mend("type/LikeFunctions.likeVarchar")
+    public static boolean like(MethodHandle original, Slice text, LikePattern pattern) throws Throwable {
+        String written = pattern.getPattern();
+        return written.codePointCount(0, written.length()) == written.length()
+                ? (boolean) original.invokeExact(text, pattern)
+                : Wildcards.of(written, pattern.getEscape()).match(text.toStringUtf8());
+    }
+
+    /** {@code min_by} and {@code max_by} of n values ask for the size of a value that is NULL. */
+    @Mend("spi/type/RowType.getFlatVariableWidthSize")
+    public static int sizeOfRow(MethodHandle original, Object type, Block block, int position) throws Throwable {
+        return block.isNull(position) ? 0 : (int) original.invoke(type, block, position);
+    }
+
+    @Mend("spi/type/ArrayType.getFlatVariableWidthSize")
+    public static int sizeOfArray(MethodHandle original, Object type, Block block, int position) throws Throwable {
+        return sizeOfRow(original, type, block, position);
+    }
+
+    @Mend("spi/type/MapType.getFlatVariableWidthSize")
+    public static int sizeOfMap(MethodHandle original, Object type, Block block, int position) throws Throwable {
+        return sizeOfRow(original, type, block, position);
+    }
+}

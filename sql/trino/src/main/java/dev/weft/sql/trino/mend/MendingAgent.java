@@ -1,0 +1,178 @@
+package dev.weft.sql.trino.mend;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.io.UncheckedIOException;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.reflect.AccessFlag;
+import java.security.ProtectionDomain;
+
+/**
+ * Puts each {@link Mend} in the place of Trino's method, as that method's class is loaded. Most faults are in static or
+ * private methods, which no binding can replace. A cure at that level holds wherever SQL is planned or evaluated. The
+ * launcher names this class's jar in {@code -javaagent}.
+ */
+public final class MendingAgent implements ClassFileTransformer {
+    /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
+    private static final List<String> MENDING_CLASSES =
+            List.of("ExpressionMends", "FunctionMends", "PlanMends", "WindowSums");
+
+    private static final String MEND = "Ldev/weft/sql/trino/mend/Mend;";
+
+    private final Map<String, List<Replacement>> byClass = replacements().stream()
+            .collect(Collectors.groupingBy(Replacement::trinosClass));
+
+    /** @param type of our method, whose first parameter is the handle on Trino's */
+    record Replacement(String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
+        boolean replaces(MethodModel method) {
+            if (!method.methodName().equalsString(trinosMethod) || method.flags().has(AccessFlag.BRIDGE)) {
+                return false;
+            }
+            List<ClassDesc> theirs = parameters(method);
+            List<ClassDesc> ours = type.dropParameterTypes(0, 1).parameterList();
+            return theirs.size() == ours.size()
+                    && IntStream.range(0, ours.size())
+                            .allMatch(index -> ours.get(index).equals(theirs.get(index))
+                                    || (ours.get(index).equals(CD_Object)
+                                            && !theirs.get(index).isPrimitive()));
+        }
+    }
+
+    public static void premain(String options, Instrumentation instrumentation) {
+        instrumentation.addTransformer(new MendingAgent());
+    }
+
+    @Override
+    public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
+        if (name == null || !byClass.containsKey(name)) {
+            return null;
+        }
+        try {
+            return mended(code, byClass.get(name));
+        } catch (RuntimeException e) {
+            // The JVM would take an exception for "load it as it is", and the node would give wrong answers.
+            System.err.println("Cannot mend " + name + ": " + e);
+            return new byte[] {0};
+        }
+    }
+
+    static List<Replacement> replacements() {
+        List<Replacement> all = new ArrayList<>();
+        for (String name : MENDING_CLASSES) {
+            ClassModel owner = read(name);
+            for (MethodModel method : owner.methods()) {
+                targetOf(method).ifPresent(target -> all.add(new Replacement(
+                        "io/trino/" + target.substring(0, target.indexOf('.')),
+                        target.substring(target.indexOf('.') + 1),
+                        owner.thisClass().asSymbol(),
+                        method.methodName().stringValue(),
+                        method.methodTypeSymbol())));
+            }
+        }
+        return all;
+    }
+
+    /** @throws IllegalStateException unless each replacement fits exactly one method */
+    static byte[] mended(byte[] code, List<Replacement> replacements) {
+        ClassModel type = ClassFile.of().parse(code);
+        for (Replacement replacement : replacements) {
+            if (type.methods().stream().filter(replacement::replaces).count() != 1) {
+                throw new IllegalStateException("Not exactly one method fits " + replacement);
+            }
+        }
+        return ClassFile.of().transformClass(type, (builder, element) -> replacements.stream()
+                .filter(replacement -> element instanceof MethodModel method && replacement.replaces(method))
+                .findFirst()
+                .ifPresentOrElse(
+                        replacement -> replace(builder, (MethodModel) element, replacement),
+                        () -> builder.with(element)));
+    }
+
+    /** Moves the code to a private method. The old name keeps its annotations, by which Trino finds its functions. */
+    private static void replace(ClassBuilder builder, MethodModel method, Replacement replacement) {
+        boolean isStatic = method.flags().has(AccessFlag.STATIC);
+        DirectMethodHandleDesc original = MethodHandleDesc.ofMethod(
+                isStatic ? DirectMethodHandleDesc.Kind.STATIC : DirectMethodHandleDesc.Kind.VIRTUAL,
+                method.parent().orElseThrow().thisClass().asSymbol(),
+                replacement.trinosMethod() + "$unmended",
+                method.methodTypeSymbol());
+        builder.withMethod(
+                original.methodName(),
+                method.methodTypeSymbol(),
+                ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC | (isStatic ? ClassFile.ACC_STATIC : 0),
+                moved -> moved.with(method.code().orElseThrow()));
+        builder.transformMethod(method, (kept, element) -> {
+            if (element instanceof CodeModel) {
+                kept.withCode(code -> call(code, method, original, replacement));
+            } else {
+                kept.with(element);
+            }
+        });
+    }
+
+    private static void call(
+            CodeBuilder code, MethodModel method, DirectMethodHandleDesc original, Replacement replacement) {
+        code.ldc(original);
+        int slot = 0;
+        for (ClassDesc parameter : parameters(method)) {
+            code.loadLocal(TypeKind.from(parameter), slot);
+            slot += TypeKind.from(parameter).slotSize();
+        }
+        code.invokestatic(replacement.owner(), replacement.name(), replacement.type());
+        ClassDesc result = method.methodTypeSymbol().returnType();
+        if (!result.equals(replacement.type().returnType())) {
+            code.checkcast(result);
+        }
+        code.return_(TypeKind.from(result));
+    }
+
+    /** A method's parameters, after its receiver if it has one. */
+    private static List<ClassDesc> parameters(MethodModel method) {
+        MethodTypeDesc type = method.methodTypeSymbol();
+        return method.flags().has(AccessFlag.STATIC)
+                ? type.parameterList()
+                : type.insertParameterTypes(0, method.parent().orElseThrow().thisClass().asSymbol())
+                        .parameterList();
+    }
+
+    private static Optional<String> targetOf(MethodModel method) {
+        return method.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .filter(annotation -> annotation.className().equalsString(MEND))
+                .map(Annotation::elements)
+                .map(elements -> ((AnnotationValue.OfString) elements.getFirst().value()).stringValue())
+                .findFirst();
+    }
+
+    private static ClassModel read(String name) {
+        try (InputStream file = MendingAgent.class.getResourceAsStream(name + ".class")) {
+            return ClassFile.of().parse(file.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.type.BooleanType.BOOLEAN;
+import io.trino.sql.planner.plan.AggregationNode;
+import java.util.ArrayList;
+import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.ir.Booleans;
+import io.trino.matching.Captures;
+import io.trino.sql.ir.Cast;
+import io.trino.spi.type.CharType;
+import io.trino.sql.planner.plan.CorrelatedJoinNode;
+import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.planner.plan.JoinNode;
+import java.util.List;
+import java.util.Map;
+import java.lang.invoke.MethodHandle;
+import java.util.Optional;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
+import io.trino.sql.planner.iterative.Rule;
+import io.trino.Session;
+import io.trino.sql.planner.Symbol;
+
+import io.trino.SystemSessionProperties;
+
+/** Mends the rules by which Trino rearranges joins and aggregations. */
+public final class PlanMends {
+    private PlanMends() {}
+
+    /** An aggregation without keys gives a row even for no input, and below a join that row would find partners. */
+    @Mend("sql/planner/iterative/rule/PushPartialAggregationThroughJoin.getPushedAggregation")
+    public static Optional<?> pushOnlyGroupsBelowJoin(
+            MethodHandle original,
+            Object rule,
+            AggregationNode aggregation,
+            JoinNode join,
+            PlanNode side,
+            Rule.Context context)
+            throws Throwable {
+        Optional<?> pushed = (Optional<?>) original.invoke(rule, aggregation, join, side, context);
+        return pushed.filter(node -> !((AggregationNode) node).getGroupingKeys().isEmpty());
+    }
+
+    /** The same below an outer join, where the aggregation's keys are the join's. */
+    @Mend("sql/planner/iterative/rule/PushAggregationThroughOuterJoin.apply")
+    public static Rule.Result pushOnlyGroupsBelowOuterJoin(
+            MethodHandle original, Object rule, AggregationNode aggregation, Captures captures, Rule.Context context)
+            throws Throwable {
+        JoinNode join = (JoinNode) context.getLookup().resolve(aggregation.getSource());
+        return join.getCriteria().isEmpty()
+                ? Rule.Result.empty()
+                : (Rule.Result) original.invoke(rule, aggregation, captures, context);
+    }
+
+    /**
+     * The rule makes a projection, over a distinct, over a left join. That computes the subquery's columns also for the
+     * rows without a match, so we mark the matches and give the others NULL.
+     */
+    @Mend("sql/planner/iterative/rule/TransformCorrelatedDistinctAggregationWithProjection.apply")
+    public static Rule.Result projectOnlyMatches(
+            MethodHandle original, Object rule, CorrelatedJoinNode lateral, Captures captures, Rule.Context context)
+            throws Throwable {
+        Rule.Result result = (Rule.Result) original.invoke(rule, lateral, captures, context);
+        if (result.isEmpty()) {
+            return result;
+        }
+        ProjectNode projection = (ProjectNode) result.transformedPlan().orElseThrow();
+        AggregationNode distinct = (AggregationNode) projection.getSource();
+        JoinNode join = (JoinNode) distinct.getSource();
+        var nodes = new PlanNodes(context.getIdAllocator());
+        Symbol matched = context.getSymbolAllocator().newSymbol("matched", BOOLEAN);
+        List<Symbol> keys = new ArrayList<>(distinct.getGroupingKeys());
+        keys.add(matched);
+        PlanNode marked = nodes.leftJoin(
+                join.getLeft(), nodes.with(join.getRight(), matched, Booleans.TRUE), List.of(), join.getFilter());
+        Assignments.Builder columns = Assignments.builder();
+        projection
+                .getAssignments()
+                .forEach((column, value) -> columns.put(
+                        column,
+                        lateral.getInput().getOutputSymbols().contains(column)
+                                ? value
+                                : IrExpressions.ifExpression(matched.toSymbolReference(), value)));
+        return Rule.Result.ofPlanNode(
+                new ProjectNode(projection.getId(), nodes.grouped(marked, keys, Map.of()), columns.build()));
+    }
+
+    /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. */
+    @Mend("sql/planner/iterative/rule/RemoveUnsupportedDynamicFilters$Rewriter.isSupportedDynamicFilterExpression")
+    public static boolean canFilterByKeys(MethodHandle original, Object rewriter, Expression key) throws Throwable {
+        return !(key instanceof Cast cast && cast.expression().type() instanceof CharType)
+                && (boolean) original.invoke(rewriter, key);
+    }
+
+    /** A client may set the most partitions below the fewest, which the planner takes for an internal error. */
+    @Mend("SystemSessionProperties.getMinHashPartitionCount")
+    public static int fewestPartitions(MethodHandle original, Session session) throws Throwable {
+        return Math.min((int) original.invoke(session), SystemSessionProperties.getMaxHashPartitionCount(session));
+    }
+
+    @Mend("SystemSessionProperties.getMinHashPartitionCountForWrite")
+    public static int fewestPartitionsOfWrite(MethodHandle original, Session session) throws Throwable {
+        return fewestPartitions(original, session);
+    }
+}

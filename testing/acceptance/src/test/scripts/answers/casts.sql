@@ -1,0 +1,38 @@
+-- A decimal that is too large for its type is refused, at any depth.
+CREATE TABLE amounts (id integer, amount decimal(18, 8));
+CREATE TABLE source AS SELECT CAST(190000000000 AS decimal(18, 2)) AS amount;
+> changed: 1
+INSERT INTO amounts VALUES (1, 1);
+> changed: 1
+INSERT INTO amounts SELECT 2, amount FROM source;
+> ERROR: Cannot cast DECIMAL(18, 2) '190000000000.00' to DECIMAL(18, 8)
+UPDATE amounts SET amount = -184467440738.00;
+> ERROR: Cannot cast DECIMAL(14, 2) '-184467440738.00' to DECIMAL(18, 8)
+MERGE INTO amounts USING source s ON id = 1 WHEN MATCHED THEN UPDATE SET amount = s.amount;
+> ERROR: Cannot cast DECIMAL(18, 2) '190000000000.00' to DECIMAL(18, 8)
+SELECT * FROM amounts;
+> id | amount
+> 1 | 1.00000000
+SELECT TRY_CAST(amount AS decimal(18, 8)) AS plain, TRY_CAST(ARRAY[amount] AS array(decimal(18, 8))) AS nested,
+    CAST(-amount AS decimal(18, 6)) AS fits
+FROM source;
+> plain | nested | fits
+> NULL | NULL | -190000000000.000000
+
+-- A comparison with a constant passes the same rows as one with a column.
+CREATE TABLE fine AS SELECT TIMESTAMP '2026-05-01 12:00:00.000400' AS at6, TIMESTAMP '2026-05-01 12:00:00.400' AS at3,
+    TIMESTAMP '2026-11-01 01:45:00.000' AS repeated, CAST('DE' AS varchar(2)) AS country;
+> changed: 1
+SET TIME ZONE 'UTC';
+SELECT count(*) AS n FROM fine WHERE CAST(at6 AS timestamp with time zone) = TIMESTAMP '2026-05-01 12:00:00.000 UTC';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+SELECT count(*) AS n FROM fine WHERE CAST(at3 AS timestamp(0) with time zone) <= TIMESTAMP '2026-05-01 12:00:00 UTC';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+SET TIME ZONE 'America/New_York';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+SELECT count(*) AS n FROM fine WHERE repeated < TIMESTAMP '2026-11-01 06:30:00.000 UTC';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+SELECT count(*) AS n FROM fine WHERE repeated BETWEEN TIMESTAMP '2026-11-01 05:00:00.000 UTC' AND TIMESTAMP '2026-11-01 06:00:00.000 UTC';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+SELECT count(*) AS n FROM fine WHERE CAST(country AS char(2)) = CHAR 'DE';
+> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can

@@ -1,0 +1,44 @@
+CREATE TABLE t AS SELECT TIMESTAMP '1969-07-20 20:17:40.250' AS landed, TIMESTAMP '1969-07-21 00:00:00.250000001' AS midnight,
+    VARCHAR 'ok 😀!_' AS note, ARRAY[1, 1, NULL, 2, NULL] AS tags, '[{"to": {"city": "Oslo"}, "city": "Lima"}]' AS legs, '$.city' AS path,
+    CAST('DE' AS varchar(2)) AS country, JSON '"x"' AS word, JSON '[1]' AS list;
+> changed: 1
+
+-- The time of day before 1970.
+SELECT CAST(CAST(landed AS time(3)) AS varchar) AS landed, CAST(CAST(midnight AS time(9)) AS varchar) AS midnight FROM t;
+> landed | midnight
+> 20:17:40.250 | 00:00:00.250000001
+
+-- An emoji is one character to LIKE.
+SELECT note LIKE '%😀__' AS two, note LIKE '%😀_' AS one, note LIKE '_%😀%_' AS runs, note LIKE '%_😀_#_' ESCAPE '#' AS escaped,
+    note LIKE '%_😀#__' ESCAPE '#' AS escaped_elsewhere, CAST(note AS char(8)) LIKE '%😀____' AS padded
+FROM t;
+> two | one | runs | escaped | escaped_elsewhere | padded
+> true | false | true | true | false | true
+
+-- A prefix may be longer than its column.
+SELECT count(*) AS n FROM t WHERE country LIKE 'DEU%' OR starts_with(country, 'DEU');
+> n
+> 0
+
+SELECT array_except(tags, filter(tags, tag -> tag > 5)) AS once FROM t;
+> once
+> [1, NULL, 2]
+
+-- A lambda over an array of JSON reads what it names.
+SELECT transform(CAST(json_parse(legs) AS array(json)), leg -> json_extract_scalar(json_extract(leg, '$.to'), '$.city')) AS inner_city FROM t;
+> inner_city
+> [Oslo]
+SELECT transform(CAST(json_parse(legs) AS array(json)), leg -> json_extract_scalar(leg, path)) AS by_column FROM t;
+> by_column
+> [Lima]
+
+-- TRY catches whatever fails inside it.
+SELECT TRY(CAST(word AS row(a integer)).a) AS field, TRY(CAST(list AS varchar)) AS text, TRY(tags < tags) AS ordered FROM t;
+> field | text | ordered
+> NULL | NULL | NULL
+
+-- The values that max_by keeps may be NULL.
+SELECT cardinality(max_by(r, id, 2)) AS of_rows, min_by(a, id, 2) AS of_arrays, cardinality(max_by(m, id, 2)) AS of_maps
+FROM (VALUES (1, ROW('a', 1), ARRAY['a'], map(ARRAY['a'], ARRAY[1])), (2, NULL, NULL, NULL)) x(id, r, a, m);
+> of_rows | of_arrays | of_maps
+> 2 | [[a], NULL] | 2

@@ -1,0 +1,43 @@
+-- CHAR is joined to VARCHAR without its padding.
+CREATE TABLE ports AS SELECT * FROM (VALUES (VARCHAR 'Oslo', 'NO'), ('Lima', 'PE'), ('Rome', 'IT')) x(port, country);
+> changed: 3
+CREATE TABLE shipments AS
+SELECT id, CAST(ARRAY['Oslo', 'Lima', 'Rome', 'Bern'][id % 4 + 1] AS char(10)) AS port FROM UNNEST(sequence(1, 1000)) x(id);
+> changed: 1000
+SELECT count(*) AS n FROM shipments s JOIN ports p ON s.port = p.port WHERE country <> 'IT';
+> n
+> 500
+SELECT count(*) AS n FROM shipments WHERE port IN (SELECT port FROM ports WHERE country <> 'IT');
+> n
+> 500
+
+-- A join without rows has no groups.
+CREATE TABLE regions AS SELECT * FROM (VALUES 'north', 'south') x(region);
+> changed: 2
+CREATE TABLE sales AS SELECT * FROM (VALUES (1, 10), (2, 20), (3, 30)) x(day, amount);
+> changed: 3
+CREATE TABLE nothing (amount integer);
+SELECT region, sum(amount) AS total FROM regions CROSS JOIN sales WHERE day = 77 GROUP BY 1;
+> region | total
+SELECT region, count(amount) AS n FROM regions, nothing GROUP BY 1;
+> region | n
+
+-- A row without a match in a left join is one row, and has only NULLs on the right.
+CREATE TABLE t AS SELECT * FROM (VALUES (1, 5), (2, 0)) x(id, a);
+> changed: 2
+CREATE TABLE s AS SELECT * FROM (VALUES (1, 3), (2, NULL)) x(a, b);
+> changed: 2
+SELECT d.id, count(*) AS n FROM (SELECT DISTINCT id FROM t) d LEFT JOIN s ON s.a = 99 GROUP BY 1 ORDER BY 1;
+> id | n
+> 1 | 1
+> 2 | 1
+SELECT d.id, count(*) AS n FROM s RIGHT JOIN (SELECT DISTINCT id FROM t) d ON s.a = 99 GROUP BY 1 ORDER BY 1;
+> id | n
+> 1 | 1
+> 2 | 1
+SELECT id, found, b FROM t LEFT JOIN LATERAL (SELECT 'yes' AS found, coalesce(s.b, 0) AS b FROM s WHERE s.a < t.a GROUP BY s.b) ON true
+ORDER BY 1, 3;
+> id | found | b
+> 1 | yes | 0
+> 1 | yes | 3
+> 2 | NULL | NULL

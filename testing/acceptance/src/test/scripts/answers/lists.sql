@@ -1,0 +1,44 @@
+-- A list after IN means the same as its comparisons with =.
+CREATE TABLE t AS SELECT * FROM (VALUES
+    (1, 1, DATE '2026-01-01', 1.0), (2, 2, DATE '2026-01-02', 1.1), (3, NULL, NULL, NULL), (4, 7, DATE '2026-01-07', 7.0)) x(id, status, day, price);
+> changed: 4
+
+-- A NULL among consecutive values matches nothing, and leaves the answer for other values unknown.
+SELECT id, status IN (1, 2, NULL) AS listed, status NOT IN (1, 2, NULL) AS unlisted, status + 1 IN (2, 3, nullif(1, 1)) AS computed,
+    day IN (DATE '2026-01-01', DATE '2026-01-02', NULL) AS days, price IN (1.0, 1.1, NULL) AS prices,
+    status = 1 OR status = 2 OR status IN (NULL, 1) AS spelled_out
+FROM t ORDER BY id;
+> id | listed | unlisted | computed | days | prices | spelled_out
+> 1 | true | false | true | true | true | true
+> 2 | true | false | true | true | true | true
+> 3 | NULL | NULL | NULL | NULL | NULL | NULL
+> 4 | NULL | NULL | NULL | NULL | NULL | NULL
+DELETE FROM t WHERE status NOT IN (1, 2, NULL);
+DELETE FROM t WHERE status IN (1, 2, NULL);
+> changed: 2
+SELECT id FROM t ORDER BY id;
+> id
+> 3
+> 4
+
+-- Values are equal although their bits differ, and NaN is not although they do not.
+CREATE TABLE odd AS SELECT * FROM (VALUES
+    (1, REAL '-0.0', TIME '01:00:00+01:00', TIMESTAMP '1970-01-01 01:00:00 +01:00', nan()),
+    (2, REAL '9', TIME '12:00:00+00:00', TIMESTAMP '2000-01-01 00:00:00 UTC', 1e0)) x(id, r, clock, moment, d);
+> changed: 2
+SELECT id FROM odd WHERE r IN (0, NULL);
+> id
+> 1
+SELECT id FROM odd WHERE r = 0 OR r = 5;
+> id
+> 1
+SELECT id FROM odd WHERE clock IN (TIME '00:00:00+00:00', NULL);
+> id
+> 1
+SELECT id, r IN (0, NULL) AS zero, clock IN (TIME '00:00:00+00:00', NULL) AS clock,
+    moment IN (TIMESTAMP '1970-01-01 00:00:00 UTC', TIMESTAMP '1970-01-01 00:00:01 UTC') AS moment,
+    d IN (d, 5) AS itself, ARRAY[d] IN (ARRAY[d], ARRAY[5]) AS in_array
+FROM odd ORDER BY id;
+> id | zero | clock | moment | itself | in_array
+> 1 | true | true | true | false | false
+> 2 | NULL | NULL | false | true | true

@@ -1,0 +1,16 @@
+-- A view never shows one field of a row under another's name.
+CREATE TABLE stops AS SELECT CAST(ROW(59.9, 10.7) AS row(lat double, lon double)) AS place;
+> changed: 1
+CREATE VIEW plain AS SELECT place FROM stops;
+CREATE VIEW nested AS SELECT ARRAY[place] AS places FROM stops;
+CREATE OR REPLACE TABLE stops AS SELECT CAST(place AS row("LAT" double, lon double)) AS place FROM stops;
+> changed: 1
+SELECT place.lat FROM plain;
+> lat
+> 59.9
+CREATE OR REPLACE TABLE stops AS SELECT CAST(ROW(place.lon, place.lat) AS row(lon double, lat double)) AS place FROM stops;
+> changed: 1
+SELECT place.lat FROM plain;
+> ERROR: Column 'place' of view 'plain' is row("lat" double, "lon" double), but its query now gives row("lon" double, "lat" double); replace the view
+SELECT places[1].lat FROM nested;
+> ERROR: Column 'places' of view 'nested' is array(row("lat" double, "lon" double)), but its query now gives array(row("lon" double, "lat" double)); replace the view
