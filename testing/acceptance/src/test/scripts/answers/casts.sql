@@ -25,14 +25,18 @@ CREATE TABLE fine AS SELECT TIMESTAMP '2026-05-01 12:00:00.000400' AS at6, TIMES
 > changed: 1
 SET TIME ZONE 'UTC';
 SELECT count(*) AS n FROM fine WHERE CAST(at6 AS timestamp with time zone) = TIMESTAMP '2026-05-01 12:00:00.000 UTC';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+> n
+> 1
 SELECT count(*) AS n FROM fine WHERE CAST(at3 AS timestamp(0) with time zone) <= TIMESTAMP '2026-05-01 12:00:00 UTC';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+> n
+> 1
 SET TIME ZONE 'America/New_York';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
 SELECT count(*) AS n FROM fine WHERE repeated < TIMESTAMP '2026-11-01 06:30:00.000 UTC';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+> n
+> 1
 SELECT count(*) AS n FROM fine WHERE repeated BETWEEN TIMESTAMP '2026-11-01 05:00:00.000 UTC' AND TIMESTAMP '2026-11-01 06:00:00.000 UTC';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+> n
+> 1
 SELECT count(*) AS n FROM fine WHERE CAST(country AS char(2)) = CHAR 'DE';
-> ERROR: The session property time_zone_id cannot be set; SHOW SESSION lists the properties that can
+> n
+> 1

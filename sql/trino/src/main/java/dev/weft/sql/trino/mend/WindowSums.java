@@ -45,7 +45,7 @@ public final class WindowSums {
     private abstract static class Frame implements WindowAccumulator {
         private final Type input;
         private final Supplier<Frame> another;
-        ExactSum sum = new ExactSum();
+        MovingSum sum = new MovingSum();
         long count;
 
         Frame(Type input, Supplier<Frame> another) {

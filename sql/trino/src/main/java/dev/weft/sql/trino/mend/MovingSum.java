@@ -8,7 +8,7 @@ import java.math.BigDecimal;
  * A sum of doubles that loses nothing. It keeps the rounding error of each addition as a further, smaller part, as in
  * Shewchuk's expansions. Ordinary data needs one to three parts.
  */
-final class ExactSum {
+final class MovingSum {
     /** In rising order of magnitude, and no two share the place of a bit. */
     private final DoubleArrayList parts = new DoubleArrayList();
 
@@ -79,8 +79,8 @@ final class ExactSum {
                 .longValueExact();
     }
 
-    ExactSum copy() {
-        ExactSum copy = new ExactSum();
+    MovingSum copy() {
+        MovingSum copy = new MovingSum();
         copy.parts.addAll(parts);
         copy.beyond = beyond;
         return copy;
