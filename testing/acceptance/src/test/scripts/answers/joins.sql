@@ -41,3 +41,7 @@ ORDER BY 1, 3;
 > 1 | yes | 0
 > 1 | yes | 3
 > 2 | NULL | NULL
+
+-- A correlation that cannot become a join is refused in plain words.
+SELECT id, x FROM t, LATERAL (SELECT DISTINCT t.a AS x FROM s WHERE s.a = t.a);
+> ERROR: line 1:22: Given correlated subquery is not supported

@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.admission;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.weft.sql.spi.statement.LongWait;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -173,9 +175,11 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             heldNanos = 0;
             // A turn that begins as brief may never end, so each charge is judged by itself.
             CpuAccount account = used -> cpuQuota.charge(used, task.cpuNanos().getAndAdd(used) < BRIEF_TASK_NANOS);
+            AtomicBoolean waitsLong = new AtomicBoolean();
             return outcomeOf(clientTurns.run(
                     account::charge,
-                    () -> ScopedValue.where(CpuAccount.CURRENT, account).call(this::takeTurn)));
+                    () -> ScopedValue.where(CpuAccount.CURRENT, account).where(LongWait.LISTENER, () -> waitsLong.set(true)).call(this::takeTurn),
+                    () -> !waitsLong.get()));
         }
 
         /** While a turn goes on, its split counts as blocked. */

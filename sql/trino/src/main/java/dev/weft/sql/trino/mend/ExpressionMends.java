@@ -1,5 +1,11 @@
 package dev.weft.sql.trino.mend;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.trino.sql.ir.Reference;
+import io.trino.sql.ir.IrUtils;
+import io.trino.sql.ir.NodeRef;
+import io.trino.spi.expression.Variable;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import java.util.ArrayList;
 import io.trino.sql.ir.Bind;
@@ -187,6 +193,26 @@ public final class ExpressionMends {
         parameters.addAll(lambda.arguments());
         Lambda pruned = new Lambda(parameters, function.body());
         return values.isEmpty() ? pruned : new Bind(values, pruned);
+    }
+
+    /**
+     * When a projection is pushed into a scan, the scan's columns get new names. The search for their uses misses what a
+     * lambda captures, and takes the name that a {@code Let} binds for a column. There we push only the columns.
+     */
+    @Mend("sql/planner/PartialTranslator.extractPartialTranslations")
+    public static Map<?, ?> findUsesOfColumns(MethodHandle original, Expression expression, Session session)
+            throws Throwable {
+        if (IrUtils.preOrder(expression).noneMatch(part -> part instanceof Bind || part instanceof Let)) {
+            return (Map<?, ?>) original.invoke(expression, session);
+        }
+        Set<Symbol> columns = SymbolsExtractor.extractUnique(expression);
+        Map<NodeRef<Expression>, Variable> uses = new HashMap<>();
+        IrUtils.preOrder(expression).forEach(part -> {
+            if (part instanceof Reference column && columns.contains(Symbol.from(column))) {
+                uses.put(NodeRef.of(part), new Variable(column.name(), column.type()));
+            }
+        });
+        return uses;
     }
 
     /** When a plan is copied, the uses of a name that a {@code Let} binds are renamed, and the name itself is not. */

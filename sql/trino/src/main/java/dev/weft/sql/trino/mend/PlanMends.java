@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.trino.reflect.PrivateField;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import io.trino.sql.planner.plan.AggregationNode;
 import java.util.ArrayList;
@@ -84,6 +85,16 @@ public final class PlanMends {
                                 : IrExpressions.ifExpression(matched.toSymbolReference(), value)));
         return Rule.Result.ofPlanNode(
                 new ProjectNode(projection.getId(), nodes.grouped(marked, keys, Map.of()), columns.build()));
+    }
+
+    /** A subquery that groups by a column of the outer query cannot become a join this way. Trino fails a check instead of saying so. */
+    @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitAggregation")
+    public static Optional<?> decorrelateGroups(
+            MethodHandle original, Object visitor, AggregationNode aggregation, Void context) throws Throwable {
+        List<Symbol> outer = PrivateField.<List<Symbol>>of(visitor.getClass(), "correlation").get(visitor);
+        return aggregation.getGroupingKeys().stream().anyMatch(outer::contains)
+                ? Optional.empty()
+                : (Optional<?>) original.invoke(visitor, aggregation, context);
     }
 
     /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. */

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.scope;
 
+import dev.weft.sql.spi.statement.LongWait;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.google.common.cache.CacheBuilder;
@@ -182,6 +183,7 @@ public final class WriteOutcomes {
             long settledAt = SettleWrites.revision(snapshot, user);
             while (!listensSince(settledAt)) {
                 progress.requireOpen();
+                LongWait.announce();
                 try {
                     Thread.sleep(LOOK_INTERVAL);
                 } catch (InterruptedException _) {

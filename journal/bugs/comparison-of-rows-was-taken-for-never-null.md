@@ -1,0 +1,15 @@
+# A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** D3, which holds now
+- **Test:** the script `answers/compared-rows.sql`, `TableSinkTest`
+
+**How it showed.** `coalesce((a, b) = (1, 2), false)` was NULL, and `INSERT` stored that in a `NOT NULL` column.
+
+**Cause.** Trino looked only at whether the two rows themselves can be NULL.
+
+**Fix.** `=` and `IN` over rows, arrays and maps may now be NULL. `TableSink` also refuses a NULL for a `NOT NULL` column, whatever the plan did. `TableSinkTest` was not run without that check. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** `optimize` fails on a table into which the old fault has put such a NULL, until those rows are updated or deleted.

@@ -1,0 +1,15 @@
+# IN missed equal values whose bits differ, and IN and ALL took NaN for a number
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** D10, which holds now
+- **Test:** the scripts `answers/lists.sql` and `answers/subqueries.sql`
+
+**How it showed.** `r IN (0, 5)` missed a REAL -0, a list of times missed the same instant in another zone, and `d IN (d, 5)`, `d IN (subquery)` and `2 > ALL (subquery)` were true with a NaN.
+
+**Cause.** Both compilers of short lists switch on bits. One rule takes a value to be in a list that names it. A semi-join finds NaN identical to NaN, and `max` passes over it.
+
+**Fix.** Such lists are compared with `=`, and the rule skips types that can hold a NaN. For subqueries, `SubqueryComparisons` ranks NaN so that no comparison with it holds. The caveat in docs/tables.md is gone. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** `NOT IN` and `ALL` over a subquery of doubles compare small rows instead of numbers.

@@ -1,0 +1,15 @@
+# A join of CHAR to VARCHAR lost every row whose key was shorter than its column
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** D14, which holds now
+- **Test:** the script `answers/joins.sql`
+
+**How it showed.** Such a join, and `IN` with a subquery, gave no rows.
+
+**Cause.** The join's keys were turned into a filter on the CHAR column as if the cast to VARCHAR padded. It trims.
+
+**Fix.** No filter is made over a cast from CHAR. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** The keys of such a join no longer let its scan skip files.

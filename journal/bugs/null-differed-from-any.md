@@ -1,0 +1,15 @@
+# NULL <> ANY (subquery) was true, and DELETE removed those rows
+
+- **Area:** sql
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** D7, which holds now
+- **Test:** the script `answers/subqueries.sql`
+
+**How it showed.** With two different values in the subquery, `a <> ANY` was true and `a = ALL` false where `a` was NULL.
+
+**Cause.** Trino writes `min = max AND a = max`, which is false whatever `a` is.
+
+**Fix.** `SubqueryComparisons` makes the answer unknown for a NULL unless the subquery is empty. The script also tries a correlated and an empty subquery. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** D17, which holds now
+- **Test:** the script `answers/lambdas.sql`
+
+**How it showed.** They failed with a ClassCastException, or with "Invalid node".
+
+**Cause.** Trino gives the value a name with a `Let`. A lambda captured that name as if it were a column, and a copy of a plan renamed only its uses.
+
+**Fix.** A lambda captures only what is free in it, and a copy renames the name too. The script also tries nested lambdas and a routine. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

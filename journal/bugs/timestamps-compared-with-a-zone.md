@@ -1,0 +1,15 @@
+# A timestamp that was compared with a constant with a zone passed other rows than with a column
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** D9, which holds now
+- **Test:** the script `answers/casts.sql`
+
+**How it showed.** A value that rounds to the constant was missed, and so was one in the hour that repeats when the clocks go back.
+
+**Cause.** Trino moves the cast from the column to the constant, also where the cast rounds or does not keep the order. Our earlier rewrite covered only more than six digits.
+
+**Fix.** The cast stays on the column if it rounds, or if the constant is within the length of a change of the clocks from that change. This replaces the earlier rewrite. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** Such a comparison does not let a scan skip files.

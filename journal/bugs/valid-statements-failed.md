@@ -1,0 +1,15 @@
+# Several valid statements failed with internal errors
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** D12, which holds now
+- **Test:** the scripts `answers/lambdas.sql`, `answers/functions.sql` and `answers/casts.sql`
+
+**How it showed.** An `INSERT` of doubles into `map(varchar(10), real)`, `LIKE 'DEU%'` on a `varchar(2)`, a comparison of a text cast to CHAR, `TRY` around a field of a failing cast, `max_by` of n rows with a NULL, and a join with `max_hash_partition_count` under 4.
+
+**Cause.** The first had the cause of [NULLIF in lambdas](nullif-and-between-failed-in-lambdas.md). Each of the others was a fault of Trino's.
+
+**Fix.** Each has a cure of its own. The cousins were mended too: `TRY` around a cast of JSON to text and around `<` of arrays, `max_by` of arrays and maps, and the partitions of a write. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

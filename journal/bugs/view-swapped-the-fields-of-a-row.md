@@ -1,0 +1,15 @@
+# A view showed one field of a row under the name of another, after its table had been replaced
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** D13, which holds now
+- **Test:** the script `answers/views.sql`
+
+**How it showed.** `place.lat` showed the longitude.
+
+**Cause.** The check for a stale view compared the fields of rows only by their positions.
+
+**Fix.** The view is stale if a field has another name, at any depth. Case does not count.
+
+**Cost.** A view also fails until it is replaced when a field was merely renamed.

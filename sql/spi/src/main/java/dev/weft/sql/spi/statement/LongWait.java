@@ -1,0 +1,16 @@
+package dev.weft.sql.spi.statement;
+
+/**
+ * Lets a task's work say that it is about to wait for something outside the cluster, such as its client. The engine has
+ * few threads, and would otherwise keep one of them for the whole wait.
+ */
+public final class LongWait {
+    /** What the engine does on hearing of such a wait, while this thread works for a task. */
+    public static final ScopedValue<Runnable> LISTENER = ScopedValue.newInstance();
+
+    private LongWait() {}
+
+    public static void announce() {
+        LISTENER.orElse(() -> {}).run();
+    }
+}

@@ -1,0 +1,404 @@
+package dev.weft.acceptance.tables;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Draws small tables, and statements over them that have one right answer and mean the same to Weft and to DuckDB. The
+ * values are few, so that they often meet, and the doubles are halves, so that their sums are exact.
+ */
+final class RandomSql {
+    /** The first table is the one that is written, and the last is empty. */
+    static final List<String> TABLES = List.of("w", "t", "u", "v", "nothing");
+
+    private static final List<Column> COLUMNS = List.of(
+            new Column("a", Type.BIGINT),
+            new Column("b", Type.BIGINT),
+            new Column("d", Type.DOUBLE),
+            new Column("m", Type.DECIMAL),
+            new Column("s", Type.VARCHAR),
+            new Column("f", Type.BOOLEAN));
+
+    /** DuckDB takes NULLs inside rows for equal, so it is given the standard's definition of such a comparison. */
+    private static final Pattern TWO_SPELLINGS = Pattern.compile("\\{([^{}|]*)\\|([^{}|]*)}");
+
+    private final Random random;
+    private int aliases;
+
+    record Statement(String forWeft, String forDuckDb) {
+        private static Statement of(String text) {
+            return new Statement(spelled(text, 1), spelled(text, 2));
+        }
+
+        private static String spelled(String text, int spelling) {
+            Matcher choice = TWO_SPELLINGS.matcher(text);
+            return choice.find() ? spelled(choice.replaceAll("$" + spelling), spelling) : text;
+        }
+    }
+
+    private enum Type {
+        BIGINT("bigint"),
+        DOUBLE("double"),
+        DECIMAL("decimal(12, 2)"),
+        VARCHAR("varchar"),
+        BOOLEAN("boolean");
+
+        final String sql;
+
+        Type(String sql) {
+            this.sql = sql;
+        }
+    }
+
+    private record Column(String name, Type type) {}
+
+    private record Relation(String sql, List<Column> columns) {}
+
+    /** What an expression may use: these columns, and subqueries to the given depth. */
+    private record Scope(List<Column> columns, int subqueries) {}
+
+    RandomSql(long seed) {
+        random = new Random(seed);
+    }
+
+    List<Statement> tables() {
+        List<String> statements = new ArrayList<>();
+        for (String table : TABLES) {
+            statements.add("CREATE TABLE %s (%s)"
+                    .formatted(table, listOf(COLUMNS.size(), at -> COLUMNS.get(at).name() + " " + COLUMNS.get(at).type().sql)));
+            if (!table.equals(TABLES.getLast())) {
+                statements.add("INSERT INTO %s VALUES %s".formatted(table, listOf(random.nextInt(1, 8), _ -> row())));
+            }
+        }
+        return statements.stream().map(Statement::of).toList();
+    }
+
+    Statement query() {
+        return Statement.of(query(Stream.generate(this::type).limit(random.nextInt(1, 4)).toList(), 2));
+    }
+
+    /** A statement that changes the first table. It adds at most three rows, and writes no value that keeps growing. */
+    Statement write() {
+        Scope target = new Scope(named("w", COLUMNS), 1);
+        String condition = expression(Type.BOOLEAN, target, 2);
+        String value = "(%s) %% 5".formatted(expression(Type.BIGINT, new Scope(target.columns(), 0), 2));
+        return Statement.of(oneOf(
+                () -> "DELETE FROM w WHERE " + condition,
+                () -> "UPDATE w SET %s = %s WHERE %s".formatted(pick("a", "b"), value, condition),
+                () -> "INSERT INTO w SELECT * FROM %s w WHERE %s ORDER BY 1, 2, 3, 4, 5, 6 LIMIT 3"
+                        .formatted(pick("t", "u", "v"), condition),
+                () -> ("MERGE INTO w USING (SELECT DISTINCT a FROM %s ORDER BY 1 LIMIT 3) x ON w.%s = x.a WHEN MATCHED AND %s THEN DELETE"
+                                + " WHEN MATCHED THEN UPDATE SET b = %s WHEN NOT MATCHED THEN INSERT (a) VALUES (x.a)")
+                        .formatted(pick(TABLES), pick("a", "b"), expression(Type.BOOLEAN, new Scope(target.columns(), 0), 1), value)));
+    }
+
+    /** A query whose columns are c0, c1 and so on, of the given types. */
+    private String query(List<Type> types, int depth) {
+        String all = listOf(types.size(), at -> String.valueOf(at + 1));
+        return switch (random.nextInt(depth > 0 ? 10 : 9)) {
+            case 9 ->
+                "(%s) %s (%s)"
+                        .formatted(
+                                query(types, depth - 1),
+                                pick("UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"),
+                                query(types, depth - 1));
+            case 8 -> "%s ORDER BY %s LIMIT %d".formatted(select(types, List.of(), depth), all, random.nextInt(4));
+            default -> select(types, List.of(), depth);
+        };
+    }
+
+    private String select(List<Type> types, List<Column> outer, int depth) {
+        Relation from = relation(depth);
+        Scope rows = new Scope(from.columns(), Math.min(depth, 1));
+        List<String> conditions = new ArrayList<>();
+        if (chance(2)) {
+            conditions.add(expression(Type.BOOLEAN, rows, 2));
+        }
+        if (!outer.isEmpty()) {
+            conditions.add(correlation(from.columns(), outer));
+        }
+        String body = " FROM " + from.sql() + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+        return switch (random.nextInt(outer.isEmpty() ? 7 : 6)) {
+            case 0, 1 -> grouped(types, from.columns(), body);
+            case 2 -> "SELECT DISTINCT " + outputs(types, rows) + body;
+            case 6 -> over(types, windowed(from.columns(), body));
+            default -> "SELECT " + outputs(types, rows) + body;
+        };
+    }
+
+    private String grouped(List<Type> types, List<Column> columns, String body) {
+        List<Column> keys = Stream.generate(() -> pick(columns)).limit(random.nextInt(3)).distinct().toList();
+        List<Column> usable = new ArrayList<>(keys);
+        types.forEach(type -> usable.add(aggregate(type, columns)));
+        Column counted = aggregate(Type.BIGINT, columns);
+        String names = keys.stream().map(Column::name).collect(joining(", "));
+        String grouping = keys.isEmpty()
+                ? " GROUP BY ()"
+                : " GROUP BY " + pick("%s", "%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)").formatted(names);
+        return "SELECT " + outputs(types, new Scope(usable, 0)) + body + grouping
+                + (chance(4) ? " HAVING %s %s %s".formatted(counted.name(), operator(), constant(Type.BIGINT)) : "");
+    }
+
+    private Column aggregate(Type type, List<Column> columns) {
+        Scope rows = new Scope(columns, 0);
+        String value = expression(type, rows, 1);
+        String call = switch (type) {
+            case BIGINT ->
+                pick("count(*)", "count(%s)", "count(DISTINCT %s)", "sum(%s)", "sum(DISTINCT %s)", "min(%s)", "max(%s)");
+            case DOUBLE, DECIMAL -> pick("sum(%s)", "min(%s)", "max(%s)");
+            case VARCHAR -> pick("min(%s)", "max(%s)");
+            case BOOLEAN -> pick("bool_or(%s)", "bool_and(%s)");
+        };
+        String filter = chance(5) ? " FILTER (WHERE %s)".formatted(expression(Type.BOOLEAN, rows, 1)) : "";
+        return new Column(cast(call.formatted(value) + filter, type), type);
+    }
+
+    /** One window. Where the order among peers would matter, it is ordered by all that the query goes on to use. */
+    private Relation windowed(List<Column> columns, String body) {
+        List<Column> kept = Stream.generate(() -> pick(columns)).limit(3).distinct().toList();
+        Scope rows = new Scope(kept, 0);
+        Type type = pick(Type.BIGINT, Type.BIGINT, Type.DOUBLE);
+        String value = expression(type, rows, 1);
+        String partition = chance(2) ? "PARTITION BY " + pick(kept).name() : "";
+        String fully = "ORDER BY " + kept.stream().map(column -> column.name() + direction()).collect(joining(", "));
+        String partly = "ORDER BY " + pick(kept).name() + direction();
+        String sum = pick("sum(%s)", "min(%s)", "max(%s)", "count(%s)").formatted(value);
+        String frame = "ROWS BETWEEN %s AND %s"
+                .formatted(
+                        pick("UNBOUNDED PRECEDING", "2 PRECEDING", "1 PRECEDING", "CURRENT ROW"),
+                        pick("CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"));
+        String call = oneOf(
+                () -> "%s OVER (%s %s)".formatted(pick("rank()", "dense_rank()", sum), partition, partly),
+                () -> "%s OVER (%s)".formatted(sum, partition),
+                () -> "%s OVER (%s %s %s)".formatted(pick(sum, "first_value(" + value + ")", "last_value(" + value + ")"), partition, fully, frame),
+                () -> "%s OVER (%s %s)".formatted(pick("row_number()", "lag(" + value + ")", "lead(" + value + ", 2)"), partition, fully));
+        List<Column> all = Stream.concat(kept.stream(), Stream.of(new Column(cast(call, type), type))).toList();
+        return derived(
+                "SELECT " + listOf(all.size(), at -> all.get(at).name() + " AS c" + at) + body,
+                all.stream().map(Column::type).toList());
+    }
+
+    private String over(List<Type> types, Relation from) {
+        Scope rows = new Scope(from.columns(), 0);
+        String last = from.columns().getLast().name();
+        return "SELECT " + outputs(types, rows) + " FROM " + from.sql()
+                + (chance(2) ? " WHERE %s %s %d".formatted(last, operator(), random.nextInt(4)) : "");
+    }
+
+    private Relation relation(int depth) {
+        Relation left = source(depth);
+        if (depth == 0 || chance(2)) {
+            return left;
+        }
+        if (chance(4)) {
+            List<Type> types = List.of(Type.BIGINT, type());
+            Relation right = derived(select(types, left.columns(), 0), types);
+            return joined(left, pick("JOIN LATERAL", "LEFT JOIN LATERAL"), right, " ON true");
+        }
+        Relation right = source(depth);
+        if (chance(6)) {
+            return joined(left, "CROSS JOIN", right, "");
+        }
+        Scope both = new Scope(joined(left, "", right, "").columns(), 0);
+        String on = oneOf(
+                () -> correlation(left.columns(), right.columns()),
+                () -> correlation(left.columns(), right.columns()) + " AND " + expression(Type.BOOLEAN, both, 1),
+                () -> expression(Type.BOOLEAN, both, 1));
+        return joined(left, pick("JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"), right, " ON " + on);
+    }
+
+    private static Relation joined(Relation left, String join, Relation right, String on) {
+        return new Relation(
+                left.sql() + " " + join + " " + right.sql() + on,
+                Stream.concat(left.columns().stream(), right.columns().stream()).toList());
+    }
+
+    private Relation source(int depth) {
+        if (depth > 0 && chance(3)) {
+            List<Type> types = List.of(Type.BIGINT, type());
+            return derived(query(types, depth - 1), types);
+        }
+        String alias = "r" + aliases++;
+        String table = chance(12) ? "(VALUES %s)".formatted(listOf(random.nextInt(1, 3), _ -> row())) : pick(TABLES);
+        return new Relation("%s %s(a, b, d, m, s, f)".formatted(table, alias), named(alias, COLUMNS));
+    }
+
+    private Relation derived(String query, List<Type> types) {
+        String alias = "r" + aliases++;
+        return new Relation(
+                "(%s) %s".formatted(query, alias),
+                IntStream.range(0, types.size())
+                        .mapToObj(at -> new Column(alias + ".c" + at, types.get(at)))
+                        .toList());
+    }
+
+    private String correlation(List<Column> one, List<Column> other) {
+        return "%s %s %s".formatted(column(Type.BIGINT, one), chance(3) ? operator() : "=", column(Type.BIGINT, other));
+    }
+
+    private String outputs(List<Type> types, Scope scope) {
+        return listOf(types.size(), at -> expression(types.get(at), scope, random.nextInt(3)) + " AS c" + at);
+    }
+
+    private String expression(Type type, Scope scope, int depth) {
+        if (depth == 0) {
+            return chance(5) ? constant(type) : column(type, scope.columns());
+        }
+        Supplier<String> same = () -> expression(type, scope, random.nextInt(depth));
+        Supplier<String> test = () -> expression(Type.BOOLEAN, scope, random.nextInt(depth));
+        Supplier<String> whole = () -> expression(Type.BIGINT, scope, random.nextInt(depth));
+        if (scope.subqueries() > 0 && chance(type == Type.BOOLEAN ? 3 : 8)) {
+            return type == Type.BOOLEAN ? subqueryTest(scope) : scalarSubquery(type, scope);
+        }
+        if (chance(type == Type.BOOLEAN ? 6 : 2)) {
+            return oneOf(
+                    () -> "coalesce(%s, %s)".formatted(same.get(), same.get()),
+                    () -> "nullif(%s, %s)".formatted(same.get(), same.get()),
+                    () -> "CASE WHEN %s THEN %s END".formatted(test.get(), same.get()),
+                    () -> "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END"
+                            .formatted(test.get(), same.get(), test.get(), same.get(), same.get()),
+                    () -> "CASE %s WHEN %s THEN %s ELSE %s END".formatted(whole.get(), whole.get(), same.get(), same.get()));
+        }
+        return switch (type) {
+            case BIGINT ->
+                oneOf(
+                        () -> "(%s %s %s)".formatted(same.get(), pick("+", "-", "*"), same.get()),
+                        () -> pick("(%s %% 2)", "abs(%s)", "(- %s)").formatted(same.get()),
+                        () -> cast(expression(pick(Type.BOOLEAN, Type.DECIMAL), scope, depth - 1), type),
+                        () -> pick("length(%s)", "TRY_CAST(nullif(%s, '') AS bigint)")
+                                .formatted(column(Type.VARCHAR, scope.columns())));
+            case DOUBLE, DECIMAL ->
+                oneOf(
+                        () -> cast("%s %s %s".formatted(same.get(), pick("+", "-"), same.get()), type),
+                        () -> cast(whole.get(), type));
+            case VARCHAR ->
+                oneOf(
+                        () -> pick("upper(%s)", "substr(%s, 2)", "reverse(%s)").formatted(same.get()),
+                        () -> cast(whole.get(), type));
+            case BOOLEAN -> chance(3) ? logic(test) : comparison(scope, depth);
+        };
+    }
+
+    private String logic(Supplier<String> test) {
+        return chance(3)
+                ? "(NOT %s)".formatted(test.get())
+                : "(%s %s %s)".formatted(test.get(), pick("AND", "OR"), test.get());
+    }
+
+    private String comparison(Scope scope, int depth) {
+        Type type = type();
+        Supplier<String> value = () -> expression(type, scope, random.nextInt(depth));
+        Supplier<String> number = () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
+        String not = pick("", "", "NOT ");
+        return "(" + oneOf(
+                () -> "%s %s %s".formatted(value.get(), operator(), value.get()),
+                () -> "%s %s %s".formatted(number.get(), operator(), chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
+                () -> "%s IS %sNULL".formatted(value.get(), not),
+                () -> "%s IS %sDISTINCT FROM %s".formatted(value.get(), not, value.get()),
+                () -> "%s %sBETWEEN %s AND %s".formatted(value.get(), not, value.get(), value.get()),
+                () -> "%s %sIN (%s)".formatted(value.get(), not, listOf(random.nextInt(1, 5), _ -> chance(6) ? value.get() : constant(type))),
+                () -> "%s %sLIKE '%s'".formatted(expression(Type.VARCHAR, scope, depth - 1), not, pick("a%", "%b", "_", "%_b%", "1", "%")),
+                () -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
+                        .formatted(value.get(), number.get(), value.get(), number.get())) + ")";
+    }
+
+    private String subqueryTest(Scope scope) {
+        Type type = type();
+        Scope plain = new Scope(scope.columns(), 0);
+        String value = expression(type, plain, random.nextInt(2));
+        List<Column> outer = chance(2) ? scope.columns() : List.of();
+        String not = pick("", "NOT ");
+        int depth = outer.isEmpty() && chance(3) ? 1 : 0;
+        return "(" + oneOf(
+                () -> "%sEXISTS (%s)".formatted(not, select(List.of(type), outer, depth)),
+                () -> "%s %sIN (%s)".formatted(value, not, select(List.of(type), outer, depth)),
+                () -> "%s %s %s (%s)".formatted(value, operator(), pick("ANY", "ALL"), select(List.of(type), outer, depth)),
+                () -> ("%1$s({(%2$s, %3$s) IN (%4$s)|SELECT CASE max(CASE c0 = %2$s AND c1 = %3$s WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END)"
+                                + " WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (%4$s) listed})")
+                        .formatted(not, value, column(Type.BIGINT, scope.columns()), select(List.of(type, Type.BIGINT), outer, 0))) + ")";
+    }
+
+    private String scalarSubquery(Type type, Scope scope) {
+        Relation from = source(0);
+        return "(SELECT %s FROM %s WHERE %s GROUP BY ())"
+                .formatted(
+                        expression(type, new Scope(List.of(aggregate(type, from.columns())), 0), random.nextInt(2)),
+                        from.sql(),
+                        chance(3)
+                                ? expression(Type.BOOLEAN, new Scope(from.columns(), 0), 1)
+                                : correlation(from.columns(), scope.columns()));
+    }
+
+    /** A column of the type, or a constant if there is none. */
+    private String column(Type type, List<Column> columns) {
+        List<Column> fitting = columns.stream().filter(column -> column.type() == type).toList();
+        return fitting.isEmpty() ? constant(type) : pick(fitting).name();
+    }
+
+    private String row() {
+        return "(" + listOf(COLUMNS.size(), at -> constant(COLUMNS.get(at).type())) + ")";
+    }
+
+    private String constant(Type type) {
+        String value = switch (type) {
+            case BIGINT -> String.valueOf(random.nextInt(-1, 4));
+            case DOUBLE, DECIMAL -> String.valueOf(random.nextInt(-1, 6) / 2.0);
+            case VARCHAR -> pick("''", "'a'", "'ab'", "'B'", "'1'", "'a '");
+            case BOOLEAN -> String.valueOf(random.nextBoolean());
+        };
+        return cast(chance(5) ? "NULL" : value, type);
+    }
+
+    private static String cast(String value, Type type) {
+        return "CAST(%s AS %s)".formatted(value, type.sql);
+    }
+
+    private static List<Column> named(String alias, List<Column> columns) {
+        return columns.stream()
+                .map(column -> new Column(alias + "." + column.name(), column.type()))
+                .toList();
+    }
+
+    private Type type() {
+        return chance(3) ? Type.BIGINT : pick(Type.values());
+    }
+
+    private String operator() {
+        return pick("=", "<>", "<", "<=", ">", ">=");
+    }
+
+    private String direction() {
+        return pick(" ASC", " DESC") + pick(" NULLS FIRST", " NULLS LAST");
+    }
+
+    private boolean chance(int oneIn) {
+        return random.nextInt(oneIn) == 0;
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    @SafeVarargs
+    private String oneOf(Supplier<String>... choices) {
+        return choices[random.nextInt(choices.length)].get();
+    }
+
+    private static String listOf(int count, IntFunction<String> item) {
+        return IntStream.range(0, count).mapToObj(item).collect(joining(", "));
+    }
+}
