@@ -17,11 +17,14 @@ SELECT blanks(split(list, ',')) AS words FROM t;
 > [x, NULL, y]
 
 -- A simple CASE compares through a lambda too, which may capture a column.
-SELECT CASE a WHEN b THEN 'same' ELSE 'other' END AS compared, CASE a WHEN 1 THEN transform(ARRAY[1], x -> x + b) END AS captured,
+SELECT CASE a WHEN b THEN 'same' ELSE 'other' END AS compared FROM t;
+> compared
+> other
+SELECT CASE a WHEN 1 THEN transform(ARRAY[1], x -> x + b) END AS captured,
     nullif(a + 1, CASE a WHEN 1 THEN 2 END) AS named
 FROM t;
-> compared | captured | named
-> other | [4] | NULL
+> captured | named
+> [4] | NULL
 
 -- The checks of an assignment name their value inside lambdas.
 CREATE TABLE features (weights map(varchar(10), real), legs array(row(name varchar(10), x array(real))));

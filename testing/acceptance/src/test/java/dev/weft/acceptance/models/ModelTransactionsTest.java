@@ -41,10 +41,13 @@ final class ModelTransactionsTest {
             inside.execute("START TRANSACTION READ ONLY");
             assertThat(shownVersion(inside)).isEqualTo(2L);
             outside.execute("TRAIN MODEL in_transaction TO VERSION 4");
-            assertThat(inside.longValue("SELECT max(version) FROM in_transaction.weights")).isEqualTo(2);
+            assertThat(inside.longValue("SELECT max(version) FROM in_transaction.weights"))
+                    .isEqualTo(2);
             assertThat(shownVersion(inside)).isEqualTo(2L);
             outside.execute("DROP MODEL in_transaction");
-            assertThat(inside.value("SHOW CREATE MODEL in_transaction")).asString().contains("hidden");
+            assertThat(inside.value("SHOW CREATE MODEL in_transaction"))
+                    .asString()
+                    .contains("hidden");
             inside.execute("COMMIT");
         }
     }

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,22 +40,21 @@ final class AbandonedWritesTest {
                 posted.add(post("INSERT INTO weft.abandoned.t VALUES " + id));
             }
             sameUser.execute("SETTLE WRITES");
-            // Only these requests start the writes. They answer replies from before the settling, as if they had been delayed.
-            List<JsonNode> silent = new ArrayList<>();
-            for (JsonNode reply : posted.subList(0, 2)) {
-                silent.add(next(reply));
-            }
+            // Only these requests start the writes. They answer replies from before the settling, as if they had been
+            // delayed.
+            List<JsonNode> silent =
+                    posted.subList(0, 2).stream().map(this::next).toList();
+            // More wait for their clients than the engine has threads.
+            List<JsonNode> crowd = posted.subList(2, posted.size());
+            askAtOnce(crowd, "GET");
             for (JsonNode reply : silent) {
                 Await.until("the write has only its commit left", () -> hasWritten(sql, reply));
             }
-            List<JsonNode> crowd = posted.subList(2, posted.size()).parallelStream()
-                    .map(this::next)
-                    .toList();
 
             sql.execute("INSERT INTO t VALUES -1");
             assertThat(sql.column("SELECT id FROM t")).containsExactly(-1);
 
-            crowd.forEach(reply -> send(HttpRequest.newBuilder(nextUri(reply)).DELETE()));
+            askAtOnce(crowd, "DELETE");
             kill(sql, silent.get(0));
             assertThat(errorAtEnd(silent.get(0))).isEqualTo("ADMINISTRATIVELY_KILLED");
             assertThat(errorAtEnd(silent.get(1))).isEmpty();
@@ -66,9 +66,11 @@ final class AbandonedWritesTest {
     void aWriteThatIsKilledAfterItsCommitSaysSo() {
         try (Sql sql = cluster.connectToNewSchema("killed")) {
             sql.execute("CREATE TABLE t (id integer)");
-            // The statement cannot end while its client does not ask for the result.
-            JsonNode reply = next(post("INSERT INTO weft.killed.t VALUES 1"));
-            Await.until("the row is there", () -> sql.longValue("SELECT count(*) FROM t") == 1);
+            // The client keeps repeating its first request, so the statement commits but cannot end.
+            JsonNode reply = post("INSERT INTO weft.killed.t VALUES 1");
+            Await.until(
+                    "the row is there",
+                    () -> next(reply).has("nextUri") && sql.longValue("SELECT count(*) FROM t") == 1);
 
             kill(sql, reply);
 
@@ -105,6 +107,15 @@ final class AbandonedWritesTest {
         return send(HttpRequest.newBuilder(nextUri(reply)));
     }
 
+    private void askAtOnce(List<JsonNode> replies, String method) {
+        replies.stream()
+                .map(reply ->
+                        HttpRequest.newBuilder(nextUri(reply)).method(method, HttpRequest.BodyPublishers.noBody()))
+                .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding()))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
     private static URI nextUri(JsonNode reply) {
         return URI.create(reply.get("nextUri").asText());
     }
@@ -112,7 +123,8 @@ final class AbandonedWritesTest {
     private JsonNode send(HttpRequest.Builder request) {
         try {
             return new ObjectMapper()
-                    .readTree(http.send(request.header("X-Trino-User", USER).build(), HttpResponse.BodyHandlers.ofString())
+                    .readTree(http.send(
+                                    request.header("X-Trino-User", USER).build(), HttpResponse.BodyHandlers.ofString())
                             .body());
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);

@@ -91,15 +91,19 @@ final class DifferentialTest {
         List<List<Object>> rows = sql.rows(statement);
         return (writes ? sql.rows("SELECT * FROM " + RandomSql.TABLES.getFirst()) : rows)
                 .stream()
-                .map(row -> row.stream().map(DifferentialTest::text).toList().toString())
-                .sorted()
-                .toList();
+                        .map(row -> row.stream()
+                                .map(DifferentialTest::text)
+                                .toList()
+                                .toString())
+                        .sorted()
+                        .toList();
     }
 
     private static String text(Object value) {
         return switch (value) {
             case null -> "NULL";
-            case Number number -> new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+            case Number number ->
+                new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
             default -> "'" + value + "'";
         };
     }

@@ -74,7 +74,12 @@ final class RandomSql {
         List<String> statements = new ArrayList<>();
         for (String table : TABLES) {
             statements.add("CREATE TABLE %s (%s)"
-                    .formatted(table, listOf(COLUMNS.size(), at -> COLUMNS.get(at).name() + " " + COLUMNS.get(at).type().sql)));
+                    .formatted(
+                            table,
+                            listOf(
+                                    COLUMNS.size(),
+                                    at -> COLUMNS.get(at).name() + " "
+                                            + COLUMNS.get(at).type().sql)));
             if (!table.equals(TABLES.getLast())) {
                 statements.add("INSERT INTO %s VALUES %s".formatted(table, listOf(random.nextInt(1, 8), _ -> row())));
             }
@@ -83,7 +88,8 @@ final class RandomSql {
     }
 
     Statement query() {
-        return Statement.of(query(Stream.generate(this::type).limit(random.nextInt(1, 4)).toList(), 2));
+        return Statement.of(
+                query(Stream.generate(this::type).limit(random.nextInt(1, 4)).toList(), 2));
     }
 
     /** A statement that changes the first table. It adds at most three rows, and writes no value that keeps growing. */
@@ -96,9 +102,14 @@ final class RandomSql {
                 () -> "UPDATE w SET %s = %s WHERE %s".formatted(pick("a", "b"), value, condition),
                 () -> "INSERT INTO w SELECT * FROM %s w WHERE %s ORDER BY 1, 2, 3, 4, 5, 6 LIMIT 3"
                         .formatted(pick("t", "u", "v"), condition),
-                () -> ("MERGE INTO w USING (SELECT DISTINCT a FROM %s ORDER BY 1 LIMIT 3) x ON w.%s = x.a WHEN MATCHED AND %s THEN DELETE"
-                                + " WHEN MATCHED THEN UPDATE SET b = %s WHEN NOT MATCHED THEN INSERT (a) VALUES (x.a)")
-                        .formatted(pick(TABLES), pick("a", "b"), expression(Type.BOOLEAN, new Scope(target.columns(), 0), 1), value)));
+                () ->
+                        ("MERGE INTO w USING (SELECT DISTINCT a FROM %s ORDER BY 1 LIMIT 3) x ON w.%s = x.a WHEN MATCHED AND %s THEN DELETE"
+                                        + " WHEN MATCHED THEN UPDATE SET b = %s WHEN NOT MATCHED THEN INSERT (a) VALUES (x.a)")
+                                .formatted(
+                                        pick(TABLES),
+                                        pick("a", "b"),
+                                        expression(Type.BOOLEAN, new Scope(target.columns(), 0), 1),
+                                        value)));
     }
 
     /** A query whose columns are c0, c1 and so on, of the given types. */
@@ -126,7 +137,8 @@ final class RandomSql {
         if (!outer.isEmpty()) {
             conditions.add(correlation(from.columns(), outer));
         }
-        String body = " FROM " + from.sql() + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+        String body =
+                " FROM " + from.sql() + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
         return switch (random.nextInt(outer.isEmpty() ? 7 : 6)) {
             case 0, 1 -> grouped(types, from.columns(), body);
             case 2 -> "SELECT DISTINCT " + outputs(types, rows) + body;
@@ -136,14 +148,19 @@ final class RandomSql {
     }
 
     private String grouped(List<Type> types, List<Column> columns, String body) {
-        List<Column> keys = Stream.generate(() -> pick(columns)).limit(random.nextInt(3)).distinct().toList();
+        List<Column> keys = Stream.generate(() -> pick(columns))
+                .limit(random.nextInt(3))
+                .distinct()
+                .toList();
         List<Column> usable = new ArrayList<>(keys);
         types.forEach(type -> usable.add(aggregate(type, columns)));
         Column counted = aggregate(Type.BIGINT, columns);
         String names = keys.stream().map(Column::name).collect(joining(", "));
         String grouping = keys.isEmpty()
                 ? " GROUP BY ()"
-                : " GROUP BY " + pick("%s", "%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)").formatted(names);
+                : " GROUP BY "
+                        + pick("%s", "%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)")
+                                .formatted(names);
         return "SELECT " + outputs(types, new Scope(usable, 0)) + body + grouping
                 + (chance(4) ? " HAVING %s %s %s".formatted(counted.name(), operator(), constant(Type.BIGINT)) : "");
     }
@@ -153,7 +170,14 @@ final class RandomSql {
         String value = expression(type, rows, 1);
         String call = switch (type) {
             case BIGINT ->
-                pick("count(*)", "count(%s)", "count(DISTINCT %s)", "sum(%s)", "sum(DISTINCT %s)", "min(%s)", "max(%s)");
+                pick(
+                        "count(*)",
+                        "count(%s)",
+                        "count(DISTINCT %s)",
+                        "sum(%s)",
+                        "sum(DISTINCT %s)",
+                        "min(%s)",
+                        "max(%s)");
             case DOUBLE, DECIMAL -> pick("sum(%s)", "min(%s)", "max(%s)");
             case VARCHAR -> pick("min(%s)", "max(%s)");
             case BOOLEAN -> pick("bool_or(%s)", "bool_and(%s)");
@@ -164,12 +188,14 @@ final class RandomSql {
 
     /** One window. Where the order among peers would matter, it is ordered by all that the query goes on to use. */
     private Relation windowed(List<Column> columns, String body) {
-        List<Column> kept = Stream.generate(() -> pick(columns)).limit(3).distinct().toList();
+        List<Column> kept =
+                Stream.generate(() -> pick(columns)).limit(3).distinct().toList();
         Scope rows = new Scope(kept, 0);
         Type type = pick(Type.BIGINT, Type.BIGINT, Type.DOUBLE);
         String value = expression(type, rows, 1);
         String partition = chance(2) ? "PARTITION BY " + pick(kept).name() : "";
-        String fully = "ORDER BY " + kept.stream().map(column -> column.name() + direction()).collect(joining(", "));
+        String fully = "ORDER BY "
+                + kept.stream().map(column -> column.name() + direction()).collect(joining(", "));
         String partly = "ORDER BY " + pick(kept).name() + direction();
         String sum = pick("sum(%s)", "min(%s)", "max(%s)", "count(%s)").formatted(value);
         String frame = "ROWS BETWEEN %s AND %s"
@@ -179,9 +205,19 @@ final class RandomSql {
         String call = oneOf(
                 () -> "%s OVER (%s %s)".formatted(pick("rank()", "dense_rank()", sum), partition, partly),
                 () -> "%s OVER (%s)".formatted(sum, partition),
-                () -> "%s OVER (%s %s %s)".formatted(pick(sum, "first_value(" + value + ")", "last_value(" + value + ")"), partition, fully, frame),
-                () -> "%s OVER (%s %s)".formatted(pick("row_number()", "lag(" + value + ")", "lead(" + value + ", 2)"), partition, fully));
-        List<Column> all = Stream.concat(kept.stream(), Stream.of(new Column(cast(call, type), type))).toList();
+                () -> "%s OVER (%s %s %s)"
+                        .formatted(
+                                pick(sum, "first_value(" + value + ")", "last_value(" + value + ")"),
+                                partition,
+                                fully,
+                                frame),
+                () -> "%s OVER (%s %s)"
+                        .formatted(
+                                pick("row_number()", "lag(" + value + ")", "lead(" + value + ", 2)"),
+                                partition,
+                                fully));
+        List<Column> all = Stream.concat(kept.stream(), Stream.of(new Column(cast(call, type), type)))
+                .toList();
         return derived(
                 "SELECT " + listOf(all.size(), at -> all.get(at).name() + " AS c" + at) + body,
                 all.stream().map(Column::type).toList());
@@ -266,7 +302,8 @@ final class RandomSql {
                     () -> "CASE WHEN %s THEN %s END".formatted(test.get(), same.get()),
                     () -> "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END"
                             .formatted(test.get(), same.get(), test.get(), same.get(), same.get()),
-                    () -> "CASE %s WHEN %s THEN %s ELSE %s END".formatted(whole.get(), whole.get(), same.get(), same.get()));
+                    () -> "CASE %s WHEN %s THEN %s ELSE %s END"
+                            .formatted(whole.get(), whole.get(), same.get(), same.get()));
         }
         return switch (type) {
             case BIGINT ->
@@ -297,18 +334,33 @@ final class RandomSql {
     private String comparison(Scope scope, int depth) {
         Type type = type();
         Supplier<String> value = () -> expression(type, scope, random.nextInt(depth));
-        Supplier<String> number = () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
+        Supplier<String> number =
+                () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
         String not = pick("", "", "NOT ");
-        return "(" + oneOf(
-                () -> "%s %s %s".formatted(value.get(), operator(), value.get()),
-                () -> "%s %s %s".formatted(number.get(), operator(), chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
-                () -> "%s IS %sNULL".formatted(value.get(), not),
-                () -> "%s IS %sDISTINCT FROM %s".formatted(value.get(), not, value.get()),
-                () -> "%s %sBETWEEN %s AND %s".formatted(value.get(), not, value.get(), value.get()),
-                () -> "%s %sIN (%s)".formatted(value.get(), not, listOf(random.nextInt(1, 5), _ -> chance(6) ? value.get() : constant(type))),
-                () -> "%s %sLIKE '%s'".formatted(expression(Type.VARCHAR, scope, depth - 1), not, pick("a%", "%b", "_", "%_b%", "1", "%")),
-                () -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
-                        .formatted(value.get(), number.get(), value.get(), number.get())) + ")";
+        return "("
+                + oneOf(
+                        () -> "%s %s %s".formatted(value.get(), operator(), value.get()),
+                        () -> "%s %s %s"
+                                .formatted(
+                                        number.get(),
+                                        operator(),
+                                        chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
+                        () -> "%s IS %sNULL".formatted(value.get(), not),
+                        () -> "%s IS %sDISTINCT FROM %s".formatted(value.get(), not, value.get()),
+                        () -> "%s %sBETWEEN %s AND %s".formatted(value.get(), not, value.get(), value.get()),
+                        () -> "%s %sIN (%s)"
+                                .formatted(
+                                        value.get(),
+                                        not,
+                                        listOf(random.nextInt(1, 5), _ -> chance(6) ? value.get() : constant(type))),
+                        () -> "%s %sLIKE '%s'"
+                                .formatted(
+                                        expression(Type.VARCHAR, scope, depth - 1),
+                                        not,
+                                        pick("a%", "%b", "_", "%_b%", "1", "%")),
+                        () -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
+                                .formatted(value.get(), number.get(), value.get(), number.get()))
+                + ")";
     }
 
     private String subqueryTest(Scope scope) {
@@ -318,13 +370,21 @@ final class RandomSql {
         List<Column> outer = chance(2) ? scope.columns() : List.of();
         String not = pick("", "NOT ");
         int depth = outer.isEmpty() && chance(3) ? 1 : 0;
-        return "(" + oneOf(
-                () -> "%sEXISTS (%s)".formatted(not, select(List.of(type), outer, depth)),
-                () -> "%s %sIN (%s)".formatted(value, not, select(List.of(type), outer, depth)),
-                () -> "%s %s %s (%s)".formatted(value, operator(), pick("ANY", "ALL"), select(List.of(type), outer, depth)),
-                () -> ("%1$s({(%2$s, %3$s) IN (%4$s)|SELECT CASE max(CASE c0 = %2$s AND c1 = %3$s WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END)"
-                                + " WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (%4$s) listed})")
-                        .formatted(not, value, column(Type.BIGINT, scope.columns()), select(List.of(type, Type.BIGINT), outer, 0))) + ")";
+        return "("
+                + oneOf(
+                        () -> "%sEXISTS (%s)".formatted(not, select(List.of(type), outer, depth)),
+                        () -> "%s %sIN (%s)".formatted(value, not, select(List.of(type), outer, depth)),
+                        () -> "%s %s %s (%s)"
+                                .formatted(value, operator(), pick("ANY", "ALL"), select(List.of(type), outer, depth)),
+                        () ->
+                                ("%1$s({(%2$s, %3$s) IN (%4$s)|SELECT CASE max(CASE c0 = %2$s AND c1 = %3$s WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END)"
+                                                + " WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (%4$s) listed})")
+                                        .formatted(
+                                                not,
+                                                value,
+                                                column(Type.BIGINT, scope.columns()),
+                                                select(List.of(type, Type.BIGINT), outer, 0)))
+                + ")";
     }
 
     private String scalarSubquery(Type type, Scope scope) {
@@ -340,7 +400,8 @@ final class RandomSql {
 
     /** A column of the type, or a constant if there is none. */
     private String column(Type type, List<Column> columns) {
-        List<Column> fitting = columns.stream().filter(column -> column.type() == type).toList();
+        List<Column> fitting =
+                columns.stream().filter(column -> column.type() == type).toList();
         return fitting.isEmpty() ? constant(type) : pick(fitting).name();
     }
 

@@ -1,7 +1,5 @@
 package dev.weft.sql.trino.admission;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.weft.sql.spi.statement.LongWait;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +11,7 @@ import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.heap.SplitAllocation;
 import io.airlift.concurrent.MoreFutures;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
@@ -178,7 +178,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             AtomicBoolean waitsLong = new AtomicBoolean();
             return outcomeOf(clientTurns.run(
                     account::charge,
-                    () -> ScopedValue.where(CpuAccount.CURRENT, account).where(LongWait.LISTENER, () -> waitsLong.set(true)).call(this::takeTurn),
+                    () -> ScopedValue.where(CpuAccount.CURRENT, account)
+                            .where(LongWait.LISTENER, () -> waitsLong.set(true))
+                            .call(this::takeTurn),
                     () -> !waitsLong.get()));
         }
 

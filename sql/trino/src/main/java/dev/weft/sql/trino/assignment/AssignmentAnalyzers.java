@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.assignment;
 
-import io.trino.spi.type.RowType;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
 import com.google.inject.Inject;
@@ -11,6 +10,7 @@ import dev.weft.sql.trino.reflect.PrivateField;
 import io.opentelemetry.api.trace.Tracer;
 import io.trino.Session;
 import io.trino.spi.TrinoException;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
 import io.trino.sql.analyzer.Analysis;
@@ -104,15 +104,16 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
         }
         List<Type> parts = StoredType.parts(from);
         return IntStream.range(0, parts.size())
-                .allMatch(part -> keepsName(from, to, part) &&
-                        keepsEveryValue(parts.get(part), StoredType.parts(to).get(part)));
+                .allMatch(part -> keepsName(from, to, part)
+                        && keepsEveryValue(parts.get(part), StoredType.parts(to).get(part)));
     }
 
     /** Rows are cast field by field in their order, which would show one field's value under another's name. */
     private static boolean keepsName(Type from, Type to, int part) {
         return !(from instanceof RowType actual && to instanceof RowType declared)
                 || declared.getFields().get(part).getName().stream()
-                        .allMatch(name -> actual.getFields().get(part).getName().stream().allMatch(name::equalsIgnoreCase));
+                        .allMatch(name ->
+                                actual.getFields().get(part).getName().stream().allMatch(name::equalsIgnoreCase));
     }
 
     private static Statement encloseValues(Statement statement) {

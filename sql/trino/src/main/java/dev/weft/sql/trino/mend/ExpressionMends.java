@@ -1,49 +1,49 @@
 package dev.weft.sql.trino.mend;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.trino.sql.ir.Reference;
-import io.trino.sql.ir.IrUtils;
-import io.trino.sql.ir.NodeRef;
-import io.trino.spi.expression.Variable;
 import static io.trino.spi.type.DoubleType.DOUBLE;
-import java.util.ArrayList;
+
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.trino.Session;
+import io.trino.spi.expression.Variable;
+import io.trino.spi.type.CharType;
+import io.trino.spi.type.StandardTypes;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
+import io.trino.sql.PlannerContext;
 import io.trino.sql.ir.Bind;
 import io.trino.sql.ir.Cast;
-import io.trino.spi.type.CharType;
 import io.trino.sql.ir.ComparisonOperator;
-import java.time.Duration;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
 import io.trino.sql.ir.ExpressionTreeRewriter;
 import io.trino.sql.ir.FieldReference;
 import io.trino.sql.ir.In;
-import java.time.Instant;
 import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.ir.IrExpressions.Comparison;
+import io.trino.sql.ir.IrUtils;
 import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Lambda;
 import io.trino.sql.ir.Let;
-import java.util.List;
-import java.lang.invoke.MethodHandle;
-import java.util.Optional;
-import io.trino.sql.PlannerContext;
-import io.trino.Session;
-import java.util.Set;
-import io.airlift.slice.Slice;
-import io.trino.spi.type.StandardTypes;
+import io.trino.sql.ir.NodeRef;
+import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.Symbol;
-import io.trino.sql.planner.optimizations.SymbolMapper;
 import io.trino.sql.planner.SymbolsExtractor;
-import io.trino.spi.type.TimestampType;
-import io.trino.spi.type.TimestampWithTimeZoneType;
-import io.trino.spi.type.Type;
-import io.trino.spi.type.VarcharType;
+import io.trino.sql.planner.optimizations.SymbolMapper;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
-import java.time.zone.ZoneRules;
-
-import io.trino.sql.ir.IrExpressions.Comparison;
 import java.time.zone.ZoneOffsetTransition;
-import io.airlift.slice.SliceUtf8;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** Mends the rules by which Trino simplifies, copies and compiles expressions. */
 public final class ExpressionMends {
@@ -136,7 +136,12 @@ public final class ExpressionMends {
     /** The rule looks neither at what the lambda extracts from, nor at the type of the elements. It is switched off. */
     @Mend("sql/ir/optimizer/rule/SpecializeTransformWithJsonParse.apply")
     public static Object keepTransformOfJson(
-            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings) {
+            MethodHandle original,
+            Object rule,
+            Expression expression,
+            Session session,
+            Object symbols,
+            Object bindings) {
         return Optional.empty();
     }
 
@@ -161,14 +166,19 @@ public final class ExpressionMends {
 
     private static boolean isNear(ZoneOffsetTransition change, Instant instant) {
         return change != null
-                && Duration.between(change.getInstant(), instant).abs().compareTo(change.getDuration().abs()) <= 0;
+                && Duration.between(change.getInstant(), instant)
+                                .abs()
+                                .compareTo(change.getDuration().abs())
+                        <= 0;
     }
 
     /** A prefix that is longer than the column's type is no value of that type, and so cannot bound a range. */
     @Mend("sql/planner/DomainTranslator$Visitor.createRangeDomain")
     public static Object rangeOfPrefix(MethodHandle original, Object translator, Type type, Slice prefix)
             throws Throwable {
-        return type instanceof VarcharType text && !text.isUnbounded() && SliceUtf8.countCodePoints(prefix) > text.getBoundedLength()
+        return type instanceof VarcharType text
+                        && !text.isUnbounded()
+                        && SliceUtf8.countCodePoints(prefix) > text.getBoundedLength()
                 ? Optional.empty()
                 : original.invoke(translator, type, prefix);
     }

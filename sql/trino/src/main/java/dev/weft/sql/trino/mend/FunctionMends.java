@@ -1,20 +1,19 @@
 package dev.weft.sql.trino.mend;
 
-import io.trino.spi.block.Block;
-import io.trino.operator.scalar.BlockSet;
-import io.trino.spi.type.DecimalConversions;
-import io.trino.spi.type.Int128;
-import java.util.stream.IntStream;
-import io.trino.type.LikePattern;
-import io.trino.spi.type.LongTimestamp;
-import java.lang.invoke.MethodHandle;
-import io.airlift.slice.Slice;
-import io.trino.spi.type.Type;
-
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
 
+import io.airlift.slice.Slice;
+import io.trino.operator.scalar.BlockSet;
+import io.trino.spi.block.Block;
+import io.trino.spi.type.DecimalConversions;
+import io.trino.spi.type.Int128;
+import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.Type;
 import io.trino.type.BlockTypeOperators.BlockPositionHashCode;
 import io.trino.type.BlockTypeOperators.BlockPositionIsIdentical;
+import io.trino.type.LikePattern;
+import java.lang.invoke.MethodHandle;
+import java.util.stream.IntStream;
 
 /** Mends functions and casts that give wrong values. */
 public final class FunctionMends {

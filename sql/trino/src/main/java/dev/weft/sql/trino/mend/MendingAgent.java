@@ -1,17 +1,10 @@
 package dev.weft.sql.trino.mend;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.io.UncheckedIOException;
-
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.Attributes;
@@ -30,6 +23,12 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.reflect.AccessFlag;
 import java.security.ProtectionDomain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Puts each {@link Mend} in the place of Trino's method, as that method's class is loaded. Most faults are in static or
@@ -43,13 +42,14 @@ public final class MendingAgent implements ClassFileTransformer {
 
     private static final String MEND = "Ldev/weft/sql/trino/mend/Mend;";
 
-    private final Map<String, List<Replacement>> byClass = replacements().stream()
-            .collect(Collectors.groupingBy(Replacement::trinosClass));
+    private final Map<String, List<Replacement>> byClass =
+            replacements().stream().collect(Collectors.groupingBy(Replacement::trinosClass));
 
     /** @param type of our method, whose first parameter is the handle on Trino's */
     record Replacement(String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
         boolean replaces(MethodModel method) {
-            if (!method.methodName().equalsString(trinosMethod) || method.flags().has(AccessFlag.BRIDGE)) {
+            if (!method.methodName().equalsString(trinosMethod)
+                    || method.flags().has(AccessFlag.BRIDGE)) {
                 return false;
             }
             List<ClassDesc> theirs = parameters(method);
@@ -85,12 +85,13 @@ public final class MendingAgent implements ClassFileTransformer {
         for (String name : MENDING_CLASSES) {
             ClassModel owner = read(name);
             for (MethodModel method : owner.methods()) {
-                targetOf(method).ifPresent(target -> all.add(new Replacement(
-                        "io/trino/" + target.substring(0, target.indexOf('.')),
-                        target.substring(target.indexOf('.') + 1),
-                        owner.thisClass().asSymbol(),
-                        method.methodName().stringValue(),
-                        method.methodTypeSymbol())));
+                targetOf(method)
+                        .ifPresent(target -> all.add(new Replacement(
+                                "io/trino/" + target.substring(0, target.indexOf('.')),
+                                target.substring(target.indexOf('.') + 1),
+                                owner.thisClass().asSymbol(),
+                                method.methodName().stringValue(),
+                                method.methodTypeSymbol())));
             }
         }
         return all;
@@ -104,12 +105,16 @@ public final class MendingAgent implements ClassFileTransformer {
                 throw new IllegalStateException("Not exactly one method fits " + replacement);
             }
         }
-        return ClassFile.of().transformClass(type, (builder, element) -> replacements.stream()
-                .filter(replacement -> element instanceof MethodModel method && replacement.replaces(method))
-                .findFirst()
-                .ifPresentOrElse(
-                        replacement -> replace(builder, (MethodModel) element, replacement),
-                        () -> builder.with(element)));
+        return ClassFile.of()
+                .transformClass(
+                        type,
+                        (builder, element) -> replacements.stream()
+                                .filter(replacement ->
+                                        element instanceof MethodModel method && replacement.replaces(method))
+                                .findFirst()
+                                .ifPresentOrElse(
+                                        replacement -> replace(builder, (MethodModel) element, replacement),
+                                        () -> builder.with(element)));
     }
 
     /** Moves the code to a private method. The old name keeps its annotations, by which Trino finds its functions. */
@@ -155,7 +160,8 @@ public final class MendingAgent implements ClassFileTransformer {
         MethodTypeDesc type = method.methodTypeSymbol();
         return method.flags().has(AccessFlag.STATIC)
                 ? type.parameterList()
-                : type.insertParameterTypes(0, method.parent().orElseThrow().thisClass().asSymbol())
+                : type.insertParameterTypes(
+                                0, method.parent().orElseThrow().thisClass().asSymbol())
                         .parameterList();
     }
 

@@ -1,7 +1,6 @@
 package dev.weft.sql.trino.mend;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-
 import java.math.BigDecimal;
 
 /**

@@ -1,29 +1,29 @@
 package dev.weft.sql.trino.mend;
 
-import dev.weft.sql.trino.reflect.PrivateField;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
-import io.trino.sql.planner.plan.AggregationNode;
-import java.util.ArrayList;
-import io.trino.sql.planner.plan.Assignments;
-import io.trino.sql.ir.Booleans;
+
+import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.Session;
+import io.trino.SystemSessionProperties;
 import io.trino.matching.Captures;
-import io.trino.sql.ir.Cast;
 import io.trino.spi.type.CharType;
-import io.trino.sql.planner.plan.CorrelatedJoinNode;
+import io.trino.sql.ir.Booleans;
+import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.iterative.Rule;
+import io.trino.sql.planner.plan.AggregationNode;
+import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.JoinNode;
-import java.util.List;
-import java.util.Map;
-import java.lang.invoke.MethodHandle;
-import java.util.Optional;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
-import io.trino.sql.planner.iterative.Rule;
-import io.trino.Session;
-import io.trino.sql.planner.Symbol;
-
-import io.trino.SystemSessionProperties;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Mends the rules by which Trino rearranges joins and aggregations. */
 public final class PlanMends {
@@ -91,7 +91,8 @@ public final class PlanMends {
     @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitAggregation")
     public static Optional<?> decorrelateGroups(
             MethodHandle original, Object visitor, AggregationNode aggregation, Void context) throws Throwable {
-        List<Symbol> outer = PrivateField.<List<Symbol>>of(visitor.getClass(), "correlation").get(visitor);
+        List<Symbol> outer =
+                PrivateField.<List<Symbol>>of(visitor.getClass(), "correlation").get(visitor);
         return aggregation.getGroupingKeys().stream().anyMatch(outer::contains)
                 ? Optional.empty()
                 : (Optional<?>) original.invoke(visitor, aggregation, context);

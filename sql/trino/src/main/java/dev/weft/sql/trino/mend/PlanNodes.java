@@ -1,18 +1,18 @@
 package dev.weft.sql.trino.mend;
 
+import io.trino.sql.ir.Expression;
+import io.trino.sql.planner.PlanNodeIdAllocator;
+import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
-import io.trino.sql.ir.Expression;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
+import io.trino.sql.planner.plan.UnnestNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.trino.sql.planner.plan.PlanNode;
-import io.trino.sql.planner.PlanNodeIdAllocator;
-import io.trino.sql.planner.plan.ProjectNode;
-import io.trino.sql.planner.Symbol;
-import io.trino.sql.planner.plan.UnnestNode;
 
 /** Makes the few kinds of plan node that the mends need. */
 record PlanNodes(PlanNodeIdAllocator ids) {

@@ -2,58 +2,57 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
-import io.trino.sql.planner.plan.ApplyNode;
-import io.trino.sql.ir.Array;
-import java.util.ArrayList;
-import io.trino.sql.planner.plan.AssignUniqueId;
-import io.trino.sql.planner.plan.Assignments;
-import io.trino.sql.ir.Case;
-import io.trino.sql.ir.Cast;
-import io.trino.sql.ir.Coalesce;
-import java.util.stream.Collectors;
-import io.trino.sql.ir.ComparisonOperator;
-import io.trino.sql.ir.Constant;
-import io.trino.sql.planner.plan.CorrelatedJoinNode;
-import io.trino.sql.ir.Expression;
-import io.trino.sql.planner.plan.FilterNode;
-import java.util.function.Function;
-import io.trino.sql.ir.IrExpressions;
-import io.trino.sql.ir.IrUtils;
-import io.trino.sql.ir.IsNull;
-import io.trino.sql.planner.plan.JoinNode;
-import io.trino.sql.planner.plan.JoinType;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.trino.sql.planner.iterative.Lookup;
-import java.util.Map;
-import io.trino.metadata.Metadata;
-import io.trino.spi.function.OperatorType;
-import java.util.Optional;
-import io.trino.sql.planner.plan.PlanNode;
-import io.trino.sql.planner.optimizations.PlanNodeDecorrelator;
-import io.trino.sql.planner.optimizations.PlanOptimizer;
-import io.trino.sql.PlannerContext;
-import io.trino.sql.planner.plan.ProjectNode;
-import io.trino.sql.ir.Reference;
-import io.trino.sql.ir.Row;
-import java.util.Set;
-import io.trino.spi.StandardErrorCode;
-import java.util.stream.Stream;
-import io.trino.sql.planner.Symbol;
-import io.trino.sql.planner.SymbolAllocator;
-import io.trino.spi.TrinoException;
-import io.trino.spi.type.Type;
-import io.trino.sql.ir.WhenClause;
-
+import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 import static io.trino.sql.ir.Booleans.FALSE;
 import static io.trino.sql.ir.Booleans.NULL_BOOLEAN;
 import static io.trino.sql.ir.Booleans.TRUE;
-import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
-import java.util.function.BiFunction;
 
+import io.trino.metadata.Metadata;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.Type;
+import io.trino.sql.PlannerContext;
+import io.trino.sql.ir.Array;
+import io.trino.sql.ir.Case;
+import io.trino.sql.ir.Cast;
+import io.trino.sql.ir.Coalesce;
+import io.trino.sql.ir.ComparisonOperator;
+import io.trino.sql.ir.Constant;
+import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.ir.IrUtils;
+import io.trino.sql.ir.IsNull;
+import io.trino.sql.ir.Reference;
+import io.trino.sql.ir.Row;
+import io.trino.sql.ir.WhenClause;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolAllocator;
+import io.trino.sql.planner.iterative.Lookup;
+import io.trino.sql.planner.optimizations.PlanNodeDecorrelator;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.AggregationNode.Aggregation;
+import io.trino.sql.planner.plan.ApplyNode;
 import io.trino.sql.planner.plan.ApplyNode.QuantifiedComparison;
 import io.trino.sql.planner.plan.ApplyNode.Quantifier;
+import io.trino.sql.planner.plan.AssignUniqueId;
+import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.planner.plan.CorrelatedJoinNode;
+import io.trino.sql.planner.plan.FilterNode;
+import io.trino.sql.planner.plan.JoinNode;
+import io.trino.sql.planner.plan.JoinType;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes {@code IN}, {@code ANY} and {@code ALL} over a subquery agree with the comparisons that they stand for. Trino
@@ -68,7 +67,8 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
-        return new Rewriter(planner, planner.getMetadata(), context.symbolAllocator(), new PlanNodes(context.idAllocator()))
+        return new Rewriter(
+                        planner, planner.getMetadata(), context.symbolAllocator(), new PlanNodes(context.idAllocator()))
                 .rewrite(plan, Set.of());
     }
 
@@ -80,7 +80,8 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                 sources.add(rewrite(source, sources.isEmpty() ? requiredOfFirstSource(node, required) : Set.of()));
             }
             PlanNode rewritten = sources.equals(node.getSources()) ? node : node.replaceChildren(sources);
-            if (!(rewritten instanceof ApplyNode apply) || apply.getSubqueryAssignments().size() != 1) {
+            if (!(rewritten instanceof ApplyNode apply)
+                    || apply.getSubqueryAssignments().size() != 1) {
                 return rewritten;
             }
             Symbol result = resultOf(apply);
@@ -100,8 +101,8 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                                     .filter(Reference.class::isInstance)
                                     .map(Symbol::from));
                 case ProjectNode _, ApplyNode _ -> required.stream();
-                case CorrelatedJoinNode join when join.getType() == JoinType.INNER || join.getType() == JoinType.LEFT ->
-                    required.stream();
+                case CorrelatedJoinNode join
+                when join.getType() == JoinType.INNER || join.getType() == JoinType.LEFT -> required.stream();
                 default -> Stream.empty();
             };
             return below.collect(Collectors.toSet());
@@ -127,7 +128,8 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
         private PlanNode quantified(ApplyNode apply, QuantifiedComparison comparison) {
             Type type = comparison.value().type();
             boolean all = comparison.quantifier() == Quantifier.ALL;
-            ComparisonOperator operator = ComparisonOperator.valueOf(comparison.operator().name());
+            ComparisonOperator operator =
+                    ComparisonOperator.valueOf(comparison.operator().name());
             if (Equality.canBeUnknown(type)) {
                 Expression test = compare(operator, comparison.value(), comparison.reference());
                 return byAllPairs(apply, all ? IrExpressions.not(metadata, test) : test, all);
@@ -149,7 +151,9 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                                 (value, listed) -> new QuantifiedComparison(
                                         comparison.operator(), Quantifier.ALL, value, listed)));
             }
-            return operator == ComparisonOperator.EQUAL ? unknownForNull(apply, comparison.value(), inner -> inner) : apply;
+            return operator == ComparisonOperator.EQUAL
+                    ? unknownForNull(apply, comparison.value(), inner -> inner)
+                    : apply;
         }
 
         /** A value that is identical to one of these is also equal to it. */
@@ -164,7 +168,11 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
             Symbol result = resultOf(apply);
             Symbol trinos = symbols.newSymbol("all", BOOLEAN);
             ApplyNode inner = another(
-                    apply, apply.getInput(), apply.getSubquery(), trinos, apply.getSubqueryAssignments().get(result));
+                    apply,
+                    apply.getInput(),
+                    apply.getSubquery(),
+                    trinos,
+                    apply.getSubqueryAssignments().get(result));
             return nodes.projected(
                     plan.apply(inner),
                     apply.getInput().getOutputSymbols(),
@@ -229,9 +237,10 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                                     subquery.getCorrelatedPredicates().orElse(TRUE)),
                             test,
                             negated))
-                    .orElseThrow(() -> new TrinoException(
-                            StandardErrorCode.NOT_SUPPORTED,
-                            "A comparison of rows or arrays with this correlated subquery is not supported; use EXISTS"));
+                    .orElseThrow(
+                            () -> new TrinoException(
+                                    StandardErrorCode.NOT_SUPPORTED,
+                                    "A comparison of rows or arrays with this correlated subquery is not supported; use EXISTS"));
         }
 
         /** Two values without NULLs need to meet only if their hashes are equal. */
@@ -239,8 +248,8 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
             Symbol id = symbols.newSymbol("unique", BIGINT);
             Symbol left = symbols.newSymbol("bucket", BIGINT);
             Symbol right = symbols.newSymbol("bucket", BIGINT);
-            PlanNode input = inBuckets(
-                    numbered(apply, id), in.value(), left, FOR_VAGUE_SUBQUERY, List.of(FOR_VAGUE_INPUT));
+            PlanNode input =
+                    inBuckets(numbered(apply, id), in.value(), left, FOR_VAGUE_SUBQUERY, List.of(FOR_VAGUE_INPUT));
             PlanNode listed = inBuckets(
                     nodes.grouped(apply.getSubquery(), List.of(in.reference()), Map.of()),
                     in.reference(),

@@ -1,8 +1,8 @@
 package dev.weft.sql.trino.mend;
 
-import java.util.Arrays;
 import dev.weft.sql.preempt.Checkpoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** A pattern of {@code LIKE}, as code points and the two wildcards. Trino has already checked its escapes. */

@@ -3,23 +3,24 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
+
+import dev.weft.sql.preempt.Checkpoint;
 import io.trino.operator.aggregation.BigintAverageAggregations;
 import io.trino.operator.aggregation.BigintSumAggregation;
-import io.trino.spi.block.BlockBuilder;
-import dev.weft.sql.preempt.Checkpoint;
 import io.trino.operator.aggregation.DoubleAverageAggregations;
 import io.trino.operator.aggregation.DoubleSumAggregation;
-import java.util.Map;
-import java.lang.invoke.MethodHandle;
-import java.util.Optional;
 import io.trino.operator.aggregation.RealAverageAggregation;
 import io.trino.operator.aggregation.RealSumAggregation;
 import io.trino.spi.StandardErrorCode;
-import java.util.function.Supplier;
 import io.trino.spi.TrinoException;
-import io.trino.spi.type.Type;
+import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.function.WindowAccumulator;
 import io.trino.spi.function.WindowIndex;
+import io.trino.spi.type.Type;
+import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The sums and averages of windows. Trino's subtract what leaves the frame from a rounded sum, which keeps the damage of
@@ -38,7 +39,8 @@ public final class WindowSums {
 
     @Mend("operator/aggregation/ParametricAggregationImplementation.getWindowAccumulator")
     public static Optional<?> accumulator(MethodHandle original, Object aggregate) throws Throwable {
-        return ((Optional<?>) original.invoke(aggregate)).map(trinos -> OURS.containsKey(trinos) ? OURS.get(trinos) : trinos);
+        return ((Optional<?>) original.invoke(aggregate))
+                .map(trinos -> OURS.containsKey(trinos) ? OURS.get(trinos) : trinos);
     }
 
     /** Trino makes an accumulator from its class alone, so there is a class for each aggregate. */

@@ -1,18 +1,15 @@
 package dev.weft.sql.trino.plan;
 
-import dev.weft.sql.trino.mend.SubqueryComparisons;
 import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
+import dev.weft.sql.trino.mend.SubqueryComparisons;
 import dev.weft.sql.trino.nodes.WorkerWait;
-import io.trino.cost.CostCalculator;
-import io.trino.cost.StatsCalculator;
 import io.trino.metadata.Metadata;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
-import io.trino.sql.planner.RuleStatsRecorder;
 import io.trino.sql.planner.iterative.IterativeOptimizer;
 import io.trino.sql.planner.optimizations.AdaptivePlanOptimizer;
 import io.trino.sql.planner.optimizations.PlanOptimizer;

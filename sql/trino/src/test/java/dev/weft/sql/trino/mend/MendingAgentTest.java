@@ -36,7 +36,10 @@ final class MendingAgentTest {
         long marked = 0;
         try (Stream<Path> files = Files.list(Path.of("src/main/java/dev/weft/sql/trino/mend"))) {
             for (Path file : files.toList()) {
-                marked += Pattern.compile("@Mend\\(").matcher(Files.readString(file)).results().count();
+                marked += Pattern.compile("@Mend\\(")
+                        .matcher(Files.readString(file))
+                        .results()
+                        .count();
             }
         }
         assertThat(replacements).hasSize((int) marked);

@@ -28,6 +28,9 @@ final class ClientPresence {
     synchronized void asked(String address, long nowNanos) {
         if (latest.filter(reply -> reply.nextAddress().equals(address)).isPresent()) {
             read = latest;
+        }
+        // A client repeats its request if the reply is lost.
+        if (read.filter(reply -> reply.nextAddress().equals(address)).isPresent()) {
             askedAtNanos = nowNanos;
         }
     }

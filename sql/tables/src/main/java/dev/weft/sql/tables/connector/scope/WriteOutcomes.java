@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.connector.scope;
 
-import dev.weft.sql.spi.statement.LongWait;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.google.common.cache.CacheBuilder;
@@ -10,6 +9,7 @@ import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.ErrorType;

@@ -1,9 +1,8 @@
 package dev.weft.sql.tables.connector.write;
 
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
+
 import dev.weft.sql.tables.catalog.TableColumn;
-import io.trino.spi.block.Block;
-import io.trino.spi.TrinoException;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
@@ -15,6 +14,8 @@ import dev.weft.store.Store;
 import io.airlift.slice.Slice;
 import io.airlift.stats.cardinality.HyperLogLog;
 import io.trino.spi.Page;
+import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorPageSink;
 import io.trino.spi.type.Type;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -88,7 +89,8 @@ final class TableSink implements ConnectorPageSink {
                     && IntStream.range(0, page.getPositionCount()).anyMatch(values::isNull)) {
                 throw new TrinoException(
                         CONSTRAINT_VIOLATION,
-                        "NULL value not allowed for NOT NULL column: " + columns.get(channel).name());
+                        "NULL value not allowed for NOT NULL column: "
+                                + columns.get(channel).name());
             }
         }
         copy(page);

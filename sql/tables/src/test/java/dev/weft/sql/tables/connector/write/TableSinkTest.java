@@ -1,24 +1,20 @@
 package dev.weft.sql.tables.connector.write;
 
-import dev.weft.sql.tables.catalog.TableOperation;
-import dev.weft.sql.tables.catalog.TableVersion;
-import dev.weft.sql.tables.catalog.TableDefinition;
-import dev.weft.sql.tables.catalog.TableColumn;
-import java.time.Instant;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableColumn;
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
-import dev.weft.sql.tables.connector.metadata.TableDefinitions;
 import io.trino.spi.Page;
 import io.trino.spi.block.RunLengthEncodedBlock;
-import io.trino.spi.connector.ColumnMetadata;
-import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.SchemaTableName;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -28,8 +24,10 @@ final class TableSinkTest {
         SchemaTableName name = new SchemaTableName("main", "t");
         var id = new TableColumn("id", "id", "bigint", false, Optional.empty());
         var definition = new TableDefinition(List.of(id), List.of(), List.of(), 1, Optional.empty());
-        var table = new Relation.Table("t", 1, 0, 1, new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, definition, List.of()));
-        var write = new WriteHandle(name, table, List.of(new WeftColumn("id", "id", BIGINT)), null, false, Optional.empty());
+        var table = new Relation.Table(
+                "t", 1, 0, 1, new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, definition, List.of()));
+        var write = new WriteHandle(
+                name, table, List.of(new WeftColumn("id", "id", BIGINT)), null, false, Optional.empty());
         var sink = new TableSink(write, null, Runnable::run, 1 << 20);
 
         assertThatThrownBy(() -> sink.appendPage(new Page(RunLengthEncodedBlock.create(BIGINT, null, 1))))
