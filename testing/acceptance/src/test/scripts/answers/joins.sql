@@ -44,4 +44,4 @@ ORDER BY 1, 3;
 
 -- A correlation that cannot become a join is refused in plain words.
 SELECT id, x FROM t, LATERAL (SELECT DISTINCT t.a AS x FROM s WHERE s.a = t.a);
-> ERROR: line 1:22: Given correlated subquery is not supported
+> ERROR: line 1:31: Given correlated subquery is not supported
