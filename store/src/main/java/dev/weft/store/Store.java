@@ -78,7 +78,7 @@ public interface Store extends AutoCloseable {
     /**
      * Fills what remains of the buffer with verified bytes, from this node's copy or else from any other.
      *
-     * @throws UnreadableFileException if no copy can be read
+     * @throws UnreadableFileException if no copy can be read. It is a {@link LostFileException} if trying again is of no use
      * @throws IndexOutOfBoundsException if the file ends before the buffer is full
      */
     void read(FileRef file, long position, ByteBuffer into);

@@ -1,16 +1,20 @@
 package dev.weft.store;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The store's health, as of the last round of maintenance. It counts the files that the catalog keeps alive.
  *
  * @param missingCopies copies that should exist and are gone, corrupt, on a node that is down, or not made yet
+ * @param lostFiles files of which no holder has a good copy. What a lost manifest lists is not known, and not counted
  */
-public record StoreStatus(long files, long bytes, long missingCopies, List<Group> groups, List<Node> nodes) {
+public record StoreStatus(
+        long files, long bytes, long missingCopies, long lostFiles, List<Group> groups, List<Node> nodes) {
     /**
      * @param copies how many members it should have
      * @param joining members that are still copying its files
+     * @param waitsFor what keeps its repair or its move from ending, as the end of a sentence
      */
     public record Group(
             int id,
@@ -19,7 +23,9 @@ public record StoreStatus(long files, long bytes, long missingCopies, List<Group
             List<String> joining,
             long files,
             long bytes,
-            long missingCopies) {}
+            long missingCopies,
+            long lostFiles,
+            Optional<String> waitsFor) {}
 
     /** @param files all copies on the node's disk, committed or not */
     public record Node(String id, long files, long bytes, long freeBytes, long missingCopies) {}

@@ -11,6 +11,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,9 +63,16 @@ public final class DrainCommand implements Callable<Integer> {
 
     private void awaitRemoval(Statement statement) throws SQLException, InterruptedException {
         String query = "SELECT state FROM weft.system.nodes WHERE node_id = " + literal(id);
+        String obstacle = "SELECT min(waits_for) FROM weft.system.copy_groups WHERE contains(node_ids, %s)"
+                .formatted(literal(id));
+        Set<String> told = new HashSet<>();
         for (String state; (state = firstValue(statement, query)) != null; Thread.sleep(POLL_INTERVAL)) {
             if (!state.equals("draining")) {
                 throw new CommandException("the drain of " + node + " was cancelled");
+            }
+            String waitsFor = firstValue(statement, obstacle);
+            if (waitsFor != null && told.add(waitsFor)) {
+                System.err.println("The drain waits for " + waitsFor + ".");
             }
             // A gateway leaves only when asked again, once it is empty.
             if (firstValue(statement, query + " AND gateway") != null) {

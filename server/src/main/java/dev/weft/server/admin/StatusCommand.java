@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +23,30 @@ import picocli.CommandLine.Mixin;
 public final class StatusCommand implements Callable<Integer> {
     private static final List<String> NODE_COLUMNS =
             List.of("address", "machine", "rack", "role", "state", "cores", "memory", "stored", "free");
+
+    /** The state of all files together. */
+    private record Copies(long missing, long lostFiles, Set<String> waits) {
+        static Copies of(ResultSet groups) throws SQLException {
+            long missing = 0;
+            long lostFiles = 0;
+            Set<String> waits = new TreeSet<>();
+            while (groups.next()) {
+                missing += groups.getLong("missing_copies");
+                lostFiles += groups.getLong("lost_files");
+                if (groups.getString("waits_for") != null) {
+                    waits.add(groups.getString("waits_for"));
+                }
+            }
+            return new Copies(missing, lostFiles, waits);
+        }
+
+        String summary() {
+            return missing == 0
+                    ? "No copies are missing."
+                    : missing + " copies of files are missing."
+                            + (lostFiles == 0 ? "" : " Lost files: " + lostFiles + ".");
+        }
+    }
 
     @Mixin
     private GatewayOptions server;
@@ -35,22 +61,23 @@ public final class StatusCommand implements Callable<Integer> {
     private boolean print(Gateway gateway) throws SQLException {
         try (Connection connection = gateway.connect();
                 Statement statement = connection.createStatement()) {
-            boolean healthy =
-                    printNodes(statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
+            Copies copies = Copies.of(statement.executeQuery("SELECT * FROM weft.system.copy_groups"));
+            boolean healthy = printNodes(
+                    copies, statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
             boolean progressing = printJobs(
                     statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
             return healthy && progressing;
         }
     }
 
-    private boolean printNodes(ResultSet nodes) throws SQLException {
+    private boolean printNodes(Copies copies, ResultSet nodes) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
         List<String> troubles = new ArrayList<>();
         int up = 0;
-        long missingCopies = 0;
+
         while (nodes.next()) {
             up += nodes.getBoolean("serving") ? 1 : 0;
-            missingCopies += nodes.getLong("missing_copies");
+
             rows.add(describe(nodes));
             if (nodes.getBoolean("gateway")
                     && !nodes.getBoolean("serving")
@@ -65,13 +92,10 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         new AlignedTable(NODE_COLUMNS, rows).print(out);
-        out.printf(
-                "%n%d of %d nodes are up. %s%n",
-                up,
-                rows.size(),
-                missingCopies == 0 ? "No copies are missing." : missingCopies + " copies of files are missing.");
+        out.printf("%n%d of %d nodes are up. %s%n", up, rows.size(), copies.summary());
+        copies.waits().forEach(wait -> out.println("Repair waits for " + wait + "."));
         troubles.forEach(out::println);
-        return up == rows.size() && missingCopies == 0 && troubles.isEmpty();
+        return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();
     }
 
     private boolean printJobs(ResultSet jobs) throws SQLException {

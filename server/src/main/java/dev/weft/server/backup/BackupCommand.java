@@ -10,6 +10,7 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.sql.io.backup.BackupListing;
+import dev.weft.sql.io.backup.LostLosses;
 import dev.weft.sql.io.backup.LostVersion;
 import dev.weft.store.FileRef;
 import java.io.IOException;
@@ -65,7 +66,10 @@ public final class BackupCommand implements Callable<Integer> {
             for (LostVersion lost : Json.read(transfer.get("lost"), LostVersion[].class)) {
                 listing = withoutUnlessSaved(listing, lost, earlier);
             }
-            for (List<FileRef> level = listing.roots(); !level.isEmpty(); level = unseenChildren(folder, level)) {
+            Set<FileRef> leftOut = lossesToLeaveOut(transfer, folder, earlier);
+            for (List<FileRef> level = listing.roots();
+                    !level.isEmpty();
+                    level = unseenChildren(folder, level, leftOut)) {
                 transfer.forEach(
                         level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
             }
@@ -98,7 +102,23 @@ public final class BackupCommand implements Callable<Integer> {
         return listing.without(lost.key());
     }
 
-    private List<FileRef> unseenChildren(BackupFolder folder, List<FileRef> files) throws IOException {
+    /** The lost files of models' histories, except those of which the earlier backup has the last copy. */
+    private static Set<FileRef> lossesToLeaveOut(BackupTransfer transfer, BackupFolder folder, Optional<Index> earlier)
+            throws IOException {
+        Set<FileRef> leftOut = new HashSet<>();
+        for (LostLosses lost : Json.read(transfer.get("lost-losses"), LostLosses[].class)) {
+            if (earlier.isEmpty() || !folder.isIntact(lost.file(), earlier.get())) {
+                System.err.printf(
+                        "The backup leaves out the losses of iterations %d to %d of model '%s', which are lost.%n",
+                        lost.firstIteration(), lost.lastIteration(), lost.model());
+                leftOut.add(lost.file());
+            }
+        }
+        return leftOut;
+    }
+
+    private List<FileRef> unseenChildren(BackupFolder folder, List<FileRef> files, Set<FileRef> leftOut)
+            throws IOException {
         Set<FileRef> children = new HashSet<>();
         for (FileRef file : files) {
             if (file.manifest()) {
@@ -106,7 +126,7 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         return children.stream()
-                .filter(child -> !checksums.containsKey(child.toString()))
+                .filter(child -> !checksums.containsKey(child.toString()) && !leftOut.contains(child))
                 .toList();
     }
 

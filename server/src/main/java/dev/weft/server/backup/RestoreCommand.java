@@ -9,13 +9,16 @@ import dev.weft.sql.io.backup.FileRefRewriter;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.training.version.VersionManifest;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -70,12 +73,24 @@ public final class RestoreCommand implements Callable<Integer> {
         private void sendTree(FileRef file) throws IOException {
             if (!rewriter.has(file)) {
                 check(file);
-                Manifest manifest = folder.manifest(file);
+                Manifest manifest = withoutLostLosses(folder.manifest(file));
                 for (FileRef child : manifest.children()) {
                     sendTree(child);
                 }
                 send("manifest", file, json(rewriter.of(manifest)));
             }
+        }
+
+        /** A backup leaves out no file but a lost one of a model's history. The restored history has a gap there. */
+        private Manifest withoutLostLosses(Manifest manifest) {
+            Set<FileRef> absent = manifest.children().stream()
+                    .filter(child -> !index.checksums().containsKey(child.toString()))
+                    .collect(Collectors.toSet());
+            if (absent.isEmpty()) {
+                return manifest;
+            }
+            VersionManifest version = VersionManifest.parse(manifest);
+            return version.withHistory(version.history().without(absent)).toManifest();
         }
 
         private void send(String step, FileRef file, BodyPublisher body) {

@@ -133,6 +133,7 @@ public record NodeMetrics(
             metricsScrape.gauge("files_bytes", "Their size, counting each once.", status.bytes());
             metricsScrape.gauge(
                     "missing_copies", "Copies that are lost, out of reach or not made yet.", status.missingCopies());
+            metricsScrape.gauge("lost_files", "Files of which no good copy is left.", status.lostFiles());
         } catch (ClusterException _) {
             // A new leader has not counted yet, and no number is better than a wrong one.
         }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -32,7 +33,12 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public Input open(String name) throws IOException {
-        return new OpenFile(FileChannel.open(directory.resolve(name), READ));
+        try {
+            return new OpenFile(FileChannel.open(directory.resolve(name), READ));
+        } catch (NoSuchFileException e) {
+            // A folder that is away, as while its volume is mounted again, says nothing about the files in it.
+            throw Files.isDirectory(directory) ? e : new IOException("the folder " + directory + " is missing", e);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import io.airlift.log.Logger;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,8 +18,17 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The copies on this node's disk. A copy is listed only once it is synced, and only until a read finds it bad. */
+/** The copies on this node's disk. A copy is listed only once it is synced, and not while its last read has failed. */
 public final class LocalCopies {
+    /** What came of looking for a copy on the disk. */
+    public enum Finding {
+        READ,
+        /** The copy is not there, or does not hold the bytes that were written. */
+        NO_GOOD_COPY,
+        /** The disk gave an error, which may pass. */
+        CANNOT_READ
+    }
+
     private static final Logger log = Logger.get(LocalCopies.class);
     private static final String DRAFT_PREFIX = "draft-";
 
@@ -86,38 +96,65 @@ public final class LocalCopies {
         return losses.get();
     }
 
-    /** Fills the buffer with verified bytes, or leaves its position alone and returns false. */
+    /** Fills the buffer with verified bytes from a copy that is known here, or leaves its position alone and returns false. */
     public boolean read(FileRef file, long position, ByteBuffer into) {
-        if (!present.contains(file) && !damaged.contains(file)) {
-            return false;
-        }
+        return (present.contains(file) || damaged.contains(file)) && look(file, position, into) == Finding.READ;
+    }
+
+    /** Like {@link #read}, but goes to the disk whatever is known here, since a copy that was gone may be back. */
+    public Finding look(FileRef file, long position, ByteBuffer into) {
+        boolean believedGood = present.contains(file);
         try (Disk.Input input = disk.open(file.toString())) {
             CopyFormat.read(file, input, position, into.slice());
             into.position(into.limit());
-            return true;
+            return Finding.READ;
         } catch (ClosedByInterruptException e) {
             throw new UncheckedIOException("Interrupted while reading file " + file, e);
-        } catch (NoSuchFileException _) {
-            damaged.remove(file);
-            if (present.remove(file)) {
-                losses.incrementAndGet();
-                log.warn("The copy of file %s has vanished", file);
-            }
         } catch (IOException e) {
-            if (present.remove(file)) {
-                damaged.add(file);
-                losses.incrementAndGet();
-                log.warn("The copy of file %s is bad: %s", file, e.getMessage());
+            if (believedGood) {
+                doubt(file, e);
             }
+            return e instanceof NoSuchFileException || e instanceof CorruptCopyException || e instanceof EOFException
+                    ? Finding.NO_GOOD_COPY
+                    : Finding.CANNOT_READ;
         }
-        return false;
+    }
+
+    /** Lists a copy again if all of it can be read after all, and returns whether it could. */
+    public boolean recover(FileRef file) {
+        var buffer = ByteBuffer.allocate((int) Math.min(CopyFormat.TRANSFER_BYTES, file.size()));
+        long position = 0;
+        do {
+            int length = (int) Math.min(buffer.capacity(), file.size() - position);
+            if (look(file, position, buffer.clear().limit(length)) != Finding.READ) {
+                return false;
+            }
+            position += length;
+        } while (position < file.size());
+        try {
+            disk.syncNames();
+        } catch (IOException e) {
+            throw explain(e);
+        }
+        return listUnlessDeleted(file);
     }
 
     /** Deletes a copy without syncing. A copy that comes back after a power loss is simply collected again. */
-    public void delete(FileRef file) {
+    public synchronized void delete(FileRef file) {
         present.remove(file);
         damaged.remove(file);
         deleteQuietly(file.toString());
+    }
+
+    /** Whether the disk takes a tiny copy just now. */
+    public boolean canWrite() {
+        try (DraftCopy probe = draft(new FileId(0, 0))) {
+            probe.seal();
+            probe.sync();
+            return true;
+        } catch (StoreException _) {
+            return false;
+        }
     }
 
     public long freeBytes() {
@@ -171,6 +208,25 @@ public final class LocalCopies {
         }
         return new StoreException(
                 Reason.DISK_FAILED, "The disk of machine %s failed: %s".formatted(machine, message), cause);
+    }
+
+    private synchronized void doubt(FileRef file, IOException failure) {
+        if (present.remove(file)) {
+            damaged.add(file);
+            losses.incrementAndGet();
+            log.warn(
+                    "The copy of file %s %s",
+                    file, failure instanceof NoSuchFileException ? "has vanished" : "is bad: " + failure.getMessage());
+        }
+    }
+
+    private synchronized boolean listUnlessDeleted(FileRef file) {
+        if (look(file, 0, ByteBuffer.allocate(0)) != Finding.READ) {
+            return false;
+        }
+        present.add(file);
+        damaged.remove(file);
+        return true;
     }
 
     private void deleteQuietly(String name) {

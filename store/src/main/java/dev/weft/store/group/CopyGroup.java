@@ -48,7 +48,8 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
 
     /**
      * Whether the node is draining and holds no group, so that it may leave. That stays true while its entry is
-     * unchanged, since no group takes in a node that is draining, except to fetch copies that its holders lack.
+     * unchanged: a new group that cannot do without it rewrites that entry, and no other takes it in, except to fetch
+     * copies that its holders lack.
      */
     public static boolean hasDrained(Snapshot snapshot, String node) {
         return Member.in(snapshot, node)

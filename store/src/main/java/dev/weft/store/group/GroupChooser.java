@@ -1,5 +1,6 @@
 package dev.weft.store.group;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import dev.weft.cluster.ClusterNode;
@@ -11,11 +12,14 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.store.group.CopyGroup.Holder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Chooses the group for a new file, and records the group in the catalog if it is new. */
 public final class GroupChooser {
@@ -41,19 +45,19 @@ public final class GroupChooser {
     /**
      * @param salt spreads the files of a writer that holds no data itself
      * @return nothing if too few machines are usable just now
-     * @throws StoreException if the cluster is too small even with all its nodes up
+     * @throws StoreException if the cluster is too small even with all its nodes up, or has none but stand-ins
      */
     public Optional<Choice> choose(CopyPlacement placement, long salt, Set<String> avoided) {
+        Predicate<Member> isUsable =
+                member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id());
         Snapshot snapshot = view.atLeast(0);
-        if (machines(storing(snapshot)) < placement.copies()) {
+        if (machines(storing(snapshot, isUsable)) < placement.copies()) {
             // Settle for fewer copies only after a fresh, linearizable read of the members.
             snapshot = view.refresh();
         }
         for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
-            List<Member> storing = storing(snapshot);
-            List<Member> usable = storing.stream()
-                    .filter(member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id()))
-                    .toList();
+            List<Member> storing = storing(snapshot, isUsable);
+            List<Member> usable = storing.stream().filter(isUsable).toList();
             if (machines(usable) < copiesNeeded(placement, machines(storing))) {
                 return Optional.empty();
             }
@@ -62,6 +66,18 @@ public final class GroupChooser {
             List<Member> members = placement.key().isPresent()
                     ? homes.forKey(placement.key().getAsLong())
                     : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
+            Set<String> standIns = standIns(snapshot);
+            if (areAllOn(standIns, members)) {
+                if (areUntriedStandIns(snapshot, usable)) {
+                    return refuseStandIns(isUsable);
+                }
+                members = HomeGroups.withOneOf(
+                        members,
+                        cluster.self().id(),
+                        usable.stream()
+                                .filter(member -> !standIns.contains(member.machine()))
+                                .toList());
+            }
             Optional<Choice> choice = find(groups, members, placement.copies());
             if (choice.isPresent()) {
                 return choice;
@@ -69,6 +85,56 @@ public final class GroupChooser {
             snapshot = view.atLeast(register(snapshot, members, placement.copies()));
         }
         return Optional.empty();
+    }
+
+    /**
+     * The machines whose disks have been replaced, and were needed by a group that no live node holds now. Those disks may
+     * only be mislaid. When they are put back, all that the machines took meanwhile goes at once, so a file gets a copy elsewhere if it can.
+     */
+    private Set<String> standIns(Snapshot snapshot) {
+        Set<String> machines = new TreeSet<>();
+        for (CopyGroup group : snapshot.scan(CopyGroup.PREFIX, CopyGroup.class)) {
+            if (group.holders().stream()
+                    .noneMatch(holder ->
+                            isMember(snapshot, holder) && cluster.membership().isAlive(holder.node()))) {
+                group.holders().stream()
+                        .filter(holder -> !isMember(snapshot, holder))
+                        .forEach(holder -> machines.add(holder.machine()));
+            }
+        }
+        return machines;
+    }
+
+    /**
+     * Whether the nodes all stand in for missing disks, and none has held a file yet. Disks that went missing together have
+     * probably not been mounted, so these nodes take no file. Disks that were replaced one after another are taken to be gone.
+     */
+    private boolean areUntriedStandIns(Snapshot snapshot, List<Member> nodes) {
+        List<String> ids = nodes.stream().map(Member::id).toList();
+        return areAllOn(standIns(snapshot), nodes)
+                && snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                        .flatMap(group -> group.holders().stream())
+                        .noneMatch(holder -> !holder.joining() && ids.contains(holder.node()));
+    }
+
+    /** Fails if waiting for other machines is of no use. */
+    private Optional<Choice> refuseStandIns(Predicate<Member> isUsable) {
+        Snapshot fresh = view.refresh();
+        if (areUntriedStandIns(fresh, storing(fresh, isUsable))) {
+            throw new StoreException(
+                    Reason.TOO_FEW_MACHINES,
+                    "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine"
+                            .formatted(String.join(", ", standIns(fresh))));
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isMember(Snapshot snapshot, Holder holder) {
+        return snapshot.get(Member.key(holder.node())).isPresent();
+    }
+
+    private static boolean areAllOn(Set<String> machines, List<Member> members) {
+        return members.stream().map(Member::machine).allMatch(machines::contains);
     }
 
     private static long copiesNeeded(CopyPlacement placement, long machines) {
@@ -119,13 +185,32 @@ public final class GroupChooser {
         var group = new CopyGroup(id, copies, members.stream().map(Holder::of).toList());
         Transaction.Builder transaction =
                 Transaction.on(snapshot).requireAbsent(CopyGroup.key(id)).put(CopyGroup.key(id), group);
-        // A node that has begun to drain must not slip into a new group.
-        members.forEach(member -> transaction.requireUnchanged(Member.key(member.id())));
+        for (Member member : members) {
+            // A node that has begun to drain must not slip into a new group unnoticed, by us or by whoever removes it.
+            transaction.requireUnchanged(Member.key(member.id()));
+            if (!member.takesWork()) {
+                transaction.put(Member.key(member.id()), member);
+            }
+        }
         return cluster.catalog().commit(transaction.build()).revision();
     }
 
-    private static List<Member> storing(Snapshot snapshot) {
-        return Member.allIn(snapshot).stream().filter(Member::takesWork).toList();
+    /** The nodes that take new files, in the order of their ids. Those that are draining do so only to make up two machines. */
+    private static List<Member> storing(Snapshot snapshot, Predicate<Member> isUsable) {
+        List<Member> all = Member.allIn(snapshot);
+        List<Member> storing =
+                new ArrayList<>(all.stream().filter(Member::takesWork).toList());
+        List<Member> draining = all.stream()
+                .filter(member -> member.computes() && !member.takesWork())
+                .sorted(comparing(member -> !isUsable.test(member)))
+                .toList();
+        for (Member member : draining) {
+            if (machines(storing) < 2 && storing.stream().map(Member::machine).noneMatch(member.machine()::equals)) {
+                storing.add(member);
+            }
+        }
+        storing.sort(comparing(Member::id));
+        return storing;
     }
 
     private static long machines(List<Member> members) {

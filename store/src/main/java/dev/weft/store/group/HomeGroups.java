@@ -22,7 +22,8 @@ import java.util.function.Function;
  *
  * <p>Nodes are split into disjoint groups, since the fewer distinct groups there are, the less likely it is that
  * several failed disks make up one. Existing groups are kept, oldest first. Nodes left over join the last group in a
- * ring, in which each writes to the next ones, so that every node still receives as much as it sends.
+ * ring, in which each writes to the next ones, so that every node still receives as much as it sends. Only where racks
+ * differ in size does a node get more: a home that would lie in one rack borrows a node from another.
  */
 public final class HomeGroups {
     private final Map<String, List<Member>> homes = new LinkedHashMap<>();
@@ -57,6 +58,15 @@ public final class HomeGroups {
                     Collections.max(groups, comparing(group -> group.getLast().id()));
             formRing(last, free, size);
         }
+        homes.replaceAll((node, home) -> distinct(home, Member::rack) >= racksMin
+                ? home
+                : withOneOf(
+                        home,
+                        node,
+                        usable.stream()
+                                .filter(other ->
+                                        !other.rack().equals(home.getFirst().rack()))
+                                .toList()));
     }
 
     /**
@@ -70,6 +80,27 @@ public final class HomeGroups {
     /** The group that scores highest for the key, so that a change to one group moves few other keys. */
     public List<Member> forKey(long key) {
         return Collections.max(homes.values(), Comparator.comparingLong(group -> hash(key, group)));
+    }
+
+    /**
+     * Exchanges one member of a group for one of some outsiders, if any fits. The result spans racks if it can, and then
+     * keeps the writer if it can.
+     */
+    static List<Member> withOneOf(List<Member> group, String writer, List<Member> outsiders) {
+        List<List<Member>> options = new ArrayList<>();
+        for (Member outsider : outsiders) {
+            for (int place = 0; place < group.size(); place++) {
+                List<Member> option = new ArrayList<>(group);
+                option.set(place, outsider);
+                options.add(byId(option));
+            }
+        }
+        return options.stream()
+                .filter(option -> distinct(option, Member::machine) == option.size())
+                .max(comparing((List<Member> option) -> distinct(option, Member::rack) > 1)
+                        .thenComparing(option -> option.stream().map(Member::id).anyMatch(writer::equals))
+                        .thenComparingLong(option -> hash(0, option)))
+                .orElse(group);
     }
 
     static long hash(long seed, List<Member> group) {

@@ -12,22 +12,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides which nodes should join and leave each copy group, as a pure function. It only marks holders and never drops
  * one, so no decision of this class can cost a copy.
  */
 public final class Regrouping {
+    /** What the live nodes say of their disks. */
+    public interface Disks {
+        /** Whether the node takes files, and has room for all of this group's. */
+        boolean hasRoom(String node, CopyGroup group);
+
+        /** Whether the holder has lacked some of the group's copies for the grace period, because its disk takes none. */
+        boolean hasFailed(String node, CopyGroup group);
+    }
+
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Set<String> alive;
     private final Set<String> givenUp;
+    private final Disks disks;
     private final Multiset<String> groupsHeld = HashMultiset.create();
 
     /** @param givenUp members that have been silent for longer than the grace period */
-    public Regrouping(List<Member> members, Set<String> alive, Set<String> givenUp, List<CopyGroup> groups) {
+    public Regrouping(
+            List<Member> members, Set<String> alive, Set<String> givenUp, Disks disks, List<CopyGroup> groups) {
         members.forEach(member -> this.members.put(member.id(), member));
         this.alive = alive;
         this.givenUp = givenUp;
+        this.disks = disks;
         groups.forEach(group -> groupsHeld.addAll(group.nodes()));
     }
 
@@ -39,13 +52,16 @@ public final class Regrouping {
         List<Holder> fullFirst =
                 holders.stream().sorted(comparing(Holder::joining)).toList();
         for (Holder holder : fullFirst) {
-            if (staying.size() < group.copies() && isSound(holder) && fits(holder.machine(), staying)) {
+            if (staying.size() < group.copies()
+                    && isSound(holder, group)
+                    && fits(holder.machine(), staying)
+                    && !shouldYieldToAnotherRack(holder, group, staying)) {
                 staying.add(holder);
             }
         }
         // Newcomers are of use only if there is someone to copy from.
         while (staying.size() < group.copies() && holders.stream().anyMatch(holder -> alive.contains(holder.node()))) {
-            Optional<Holder> newcomer = recruit(holders, staying);
+            Optional<Holder> newcomer = recruit(group, holders, staying);
             if (newcomer.isEmpty()) {
                 break;
             }
@@ -53,14 +69,7 @@ public final class Regrouping {
             staying.add(newcomer.get());
             groupsHeld.add(newcomer.get().node());
         }
-        // With nobody to take their place, a silent member may yet return, and a draining one must not leave one copy.
-        for (Holder holder : fullFirst) {
-            Member member = members.get(holder.node());
-            int needed = member == null ? 0 : member.takesWork() ? group.copies() : Math.min(2, group.copies());
-            if (staying.size() < needed && fits(holder.machine(), staying)) {
-                staying.add(holder);
-            }
-        }
+        keepUnreplaced(group, fullFirst, staying);
         return group.with(holders.stream()
                 .map(holder -> holder.leaving(!staying.contains(holder)))
                 .toList());
@@ -74,24 +83,74 @@ public final class Regrouping {
                 : new Holder(holder.node(), member.machine(), holder.joining(), holder.leaving());
     }
 
-    private boolean isSound(Holder holder) {
+    /** Lets holders stay whose place nobody can take. One that is silent or failing may yet recover, and a drain must not leave one copy. */
+    private void keepUnreplaced(CopyGroup group, List<Holder> holders, List<Holder> staying) {
+        int copiesMin = Math.min(2, group.copies());
+        // A drain would otherwise wait for copies that such a holder cannot make.
+        boolean drainCanEnd = staying.size() >= copiesMin && holders.stream().anyMatch(this::isDraining);
+        for (Holder holder : holders) {
+            int wanted = isDraining(holder) || (drainCanEnd && !isSound(holder, group)) ? copiesMin : group.copies();
+            if (members.containsKey(holder.node()) && staying.size() < wanted && fits(holder.machine(), staying)) {
+                staying.add(holder);
+            }
+        }
+        // Two disks in one machine are still better than one.
+        for (Holder holder : holders) {
+            if (staying.size() < group.copies()
+                    && isSound(holder, group)
+                    && !holder.joining()
+                    && !staying.contains(holder)) {
+                staying.add(holder);
+            }
+        }
+    }
+
+    private boolean isSound(Holder holder, CopyGroup group) {
         Member member = members.get(holder.node());
-        return member != null && member.takesWork() && !givenUp.contains(member.id());
+        return member != null
+                && member.takesWork()
+                && !givenUp.contains(member.id())
+                && !disks.hasFailed(member.id(), group);
+    }
+
+    private boolean isDraining(Holder holder) {
+        Member member = members.get(holder.node());
+        return member != null && !member.takesWork();
+    }
+
+    /** Whether the holder would take the last place of a group that is all in one rack, though a node elsewhere could have it. */
+    private boolean shouldYieldToAnotherRack(Holder holder, CopyGroup group, List<Holder> staying) {
+        String rack = rackOf(holder);
+        if (staying.isEmpty()
+                || staying.size() < group.copies() - 1
+                || !staying.stream().map(this::rackOf).allMatch(rack::equals)) {
+            return false;
+        }
+        Stream<Member> holding =
+                group.holders().stream().filter(other -> isSound(other, group)).map(other -> members.get(other.node()));
+        return Stream.concat(holding, outsiders(group))
+                .anyMatch(other -> !other.rack().equals(rack) && fits(other.machine(), staying));
+    }
+
+    private String rackOf(Holder holder) {
+        return members.get(holder.node()).rack();
+    }
+
+    /** The nodes that could join the group. */
+    private Stream<Member> outsiders(CopyGroup group) {
+        return members.values().stream()
+                .filter(member -> member.takesWork() && alive.contains(member.id()))
+                .filter(member -> !group.nodes().contains(member.id()) && disks.hasRoom(member.id(), group));
     }
 
     /**
      * Chooses a new holder. It prefers another rack, then a new disk in a machine that the group already used, then the
      * node with the fewest groups.
      */
-    private Optional<Holder> recruit(List<Holder> holders, List<Holder> staying) {
-        List<String> racks = staying.stream()
-                .map(holder -> members.get(holder.node()).rack())
-                .toList();
-        return members.values().stream()
-                .filter(member -> member.takesWork() && alive.contains(member.id()))
+    private Optional<Holder> recruit(CopyGroup group, List<Holder> holders, List<Holder> staying) {
+        List<String> racks = staying.stream().map(this::rackOf).toList();
+        return outsiders(group)
                 .filter(member -> fits(member.machine(), staying))
-                .filter(member ->
-                        holders.stream().noneMatch(holder -> holder.node().equals(member.id())))
                 .min(comparing((Member member) -> racks.contains(member.rack()))
                         .thenComparing(member -> fits(member.machine(), holders))
                         .thenComparing(member -> groupsHeld.count(member.id())))

@@ -21,7 +21,12 @@ record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo
 
     /** Whether this horizon covers the files of all leases that had begun by an earlier revision. */
     boolean coversAllUpTo(long earlier) {
-        return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
+        return uncertainUpTo == 0 && coversAllButUnreadUpTo(earlier);
+    }
+
+    /** Whether it would, if every manifest could be read. */
+    boolean coversAllButUnreadUpTo(long earlier) {
+        return uncertainUpTo < Long.MAX_VALUE && openLeases.stream().allMatch(lease -> lease > earlier);
     }
 
     /** Whether a group that was whole at an earlier horizon still is: no recovery has come between, and no more files are known. */

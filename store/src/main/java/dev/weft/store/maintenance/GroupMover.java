@@ -8,6 +8,7 @@ import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.Regrouping;
+import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,13 +20,17 @@ final class GroupMover {
     private static final Logger log = Logger.get(GroupMover.class);
     private static final int GRACE_PERIODS_BEFORE_RETIRING = 10;
 
+    private record Place(String node, int group) {}
+
     private final ClusterNode cluster;
     private final StateTimers<String> silence;
+    private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
 
     GroupMover(ClusterNode cluster, Duration grace) {
         this.cluster = cluster;
         this.silence = new StateTimers<>(cluster.clock(), grace);
+        this.refusal = new StateTimers<>(cluster.clock(), grace);
         this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
     }
 
@@ -38,7 +43,7 @@ final class GroupMover {
                 .toList());
         Set<Integer> idle = emptiness.overdue(
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
-        var regrouping = new Regrouping(members, answered, givenUp, groups);
+        var regrouping = new Regrouping(members, answered, givenUp, disks(groups, findings), groups);
         for (CopyGroup group : groups) {
             CopyGroup next =
                     idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
@@ -46,7 +51,7 @@ final class GroupMover {
             long changedAt = group.revisionIn(snapshot);
             if (!next.equals(group)) {
                 change(snapshot, group, next);
-            } else if (group.moving() && findings.canSettle(group, horizon.coversAllUpTo(changedAt))) {
+            } else if (group.moving() && findings.canSettle(group, horizon, changedAt)) {
                 change(snapshot, group, group.settled());
             }
         }
@@ -54,6 +59,26 @@ final class GroupMover {
                 // A drained gateway stays a member, since it still has a vote.
                 .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
                 .forEach(this::remove);
+    }
+
+    private Regrouping.Disks disks(List<CopyGroup> groups, MaintenanceFindings findings) {
+        Set<Place> failed = refusal.overdue(groups.stream()
+                .flatMap(group -> group.nodes().stream()
+                        .filter(node -> findings.cannotCatchUp(node, group))
+                        .map(node -> new Place(node, group.id())))
+                .toList());
+        return new Regrouping.Disks() {
+            @Override
+            public boolean hasRoom(String node, CopyGroup group) {
+                Report report = findings.reports().get(node);
+                return report != null && report.roomBytes() > findings.live().bytes(group.id());
+            }
+
+            @Override
+            public boolean hasFailed(String node, CopyGroup group) {
+                return failed.contains(new Place(node, group.id()));
+            }
+        };
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.weft.store.maintenance;
 
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
-import dev.weft.store.StoreStatus;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.maintenance.SweepOrder.Holding;
@@ -24,10 +23,10 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
     /**
      * Whether the group's leavers may go: all who stay have a sound copy of every file that is alive or may yet be committed.
      *
-     * @param allListed whether every such file of the group is on our list
+     * @param changedAt the revision of the group's entry, since which it has taken no file
      */
-    boolean canSettle(CopyGroup group, boolean allListed) {
-        if (!allListed && !reportsShowEveryFile(group)) {
+    boolean canSettle(CopyGroup group, CollectionHorizon horizon, long changedAt) {
+        if (!awaitedReporters(group, horizon, changedAt).isEmpty()) {
             return false;
         }
         if (group.staying().findAny().isEmpty()) {
@@ -62,13 +61,34 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
     }
 
     /**
-     * Whether the reports are sure to name every file of the group. A silent member may have the only copy of a file,
-     * since the others may have lost theirs without knowing. Former members are not waited for, unless only they ever
-     * had the files: their disks may yet come back.
+     * The holders that must report before every file of a moving group is known. If our list may lack some, a silent member
+     * may have the only copy of one, since the others may have lost theirs without knowing. Former members are not waited
+     * for, unless only they ever had the files: their disks may yet come back. Nor is a leaver, if all that our list lacks is
+     * behind manifests that are lost, since that might never end.
      */
-    private boolean reportsShowEveryFile(CopyGroup group) {
-        return group.nodes().stream().filter(members::containsKey).allMatch(reports::containsKey)
-                && group.holders().stream().anyMatch(holder -> !holder.joining() && reports.containsKey(holder.node()));
+    List<Holder> awaitedReporters(CopyGroup group, CollectionHorizon horizon, long changedAt) {
+        if (horizon.coversAllUpTo(changedAt)) {
+            return List.of();
+        }
+        List<Holder> silent = group.holders().stream()
+                .filter(holder -> !reports.containsKey(holder.node()))
+                .toList();
+        if (group.holders().stream().allMatch(holder -> holder.joining() || silent.contains(holder))) {
+            return silent;
+        }
+        boolean listIsFinal = horizon.coversAllButUnreadUpTo(changedAt)
+                && live.anyManifestOutOfReach().isEmpty();
+        return silent.stream()
+                .filter(holder -> members.containsKey(holder.node()) && !(listIsFinal && holder.leaving()))
+                .toList();
+    }
+
+    /** Whether the node lacks copies of the group, and says that its disk takes none. */
+    boolean cannotCatchUp(String node, CopyGroup group) {
+        Report report = reports.get(node);
+        return report != null
+                && report.roomBytes() == 0
+                && report.of(group.id()).missing() > 0;
     }
 
     boolean isEmpty(CopyGroup group) {
@@ -102,55 +122,9 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
         return unlisted;
     }
 
-    StoreStatus status(List<CopyGroup> groups) {
-        long machines = members.values().stream()
-                .filter(Member::takesWork)
-                .map(Member::machine)
-                .distinct()
-                .count();
-        List<StoreStatus.Group> summaries =
-                groups.stream().map(group -> summarize(group, machines)).toList();
-        return new StoreStatus(
-                summaries.stream().mapToLong(StoreStatus.Group::files).sum(),
-                summaries.stream().mapToLong(StoreStatus.Group::bytes).sum(),
-                summaries.stream().mapToLong(StoreStatus.Group::missingCopies).sum(),
-                summaries,
-                reports.entrySet().stream()
-                        .map(report -> summarize(report.getKey(), report.getValue()))
-                        .toList());
-    }
-
-    private Stream<Holding> holdings(CopyGroup group) {
+    Stream<Holding> holdings(CopyGroup group) {
         return group.nodes().stream()
                 .filter(reports::containsKey)
                 .map(node -> reports.get(node).of(group.id()));
-    }
-
-    private StoreStatus.Group summarize(CopyGroup group, long machines) {
-        long files = live.files(group.id()).size();
-        long vacancies =
-                Math.max(0, Math.min(group.copies(), machines) - group.staying().count());
-        long missing = group.staying()
-                .map(holder -> reports.get(holder.node()))
-                .mapToLong(
-                        report -> report == null ? files : report.of(group.id()).missing())
-                .sum();
-        return new StoreStatus.Group(
-                group.id(),
-                group.copies(),
-                group.nodes(),
-                group.holders().stream()
-                        .filter(Holder::joining)
-                        .map(Holder::node)
-                        .toList(),
-                files,
-                live.bytes(group.id()),
-                missing + vacancies * files);
-    }
-
-    private static StoreStatus.Node summarize(String node, Report report) {
-        long missing =
-                report.groups().values().stream().mapToLong(Holding::missing).sum();
-        return new StoreStatus.Node(node, report.files(), report.bytes(), report.freeBytes(), missing);
     }
 }

@@ -7,7 +7,10 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
+import dev.weft.store.FileRef;
+import dev.weft.store.LostFileException;
 import dev.weft.store.StoreStatus;
+import dev.weft.store.UnreadableFileException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,12 +22,14 @@ import java.util.function.Supplier;
 public final class MaintenanceLeadership {
     private static final Endpoint<Void, StoreStatus> STATUS =
             new Endpoint<>("store.status", Void.class, StoreStatus.class);
+    private static final Endpoint<FileRef, Boolean> GIVEN_UP =
+            new Endpoint<>("store.given-up", FileRef.class, Boolean.class);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final ClusterNode cluster;
     private final Supplier<StoreMaintenance> newMaintenance;
-    private StoreMaintenance storeMaintenance;
+    private volatile StoreMaintenance storeMaintenance;
     private volatile StoreStatus status;
 
     public MaintenanceLeadership(ClusterNode cluster, Supplier<StoreMaintenance> newMaintenance) {
@@ -36,22 +41,50 @@ public final class MaintenanceLeadership {
                         STATUS,
                         _ -> Optional.ofNullable(status)
                                 .orElseThrow(() -> new ClusterException("No round of maintenance has finished here")));
+        cluster.rpc()
+                .handle(
+                        GIVEN_UP,
+                        file -> Optional.ofNullable(storeMaintenance)
+                                .filter(acting -> acting.hasGivenUp(file))
+                                .isPresent());
     }
 
     public void step() {
         StoreMaintenance acting = !cluster.catalog().isLeader()
                 ? null
                 : storeMaintenance == null ? newMaintenance.get() : storeMaintenance;
-        // An unforeseen failure may leave the counts half updated, so the instance is kept only if its round ends
-        // normally.
-        storeMaintenance = null;
+        storeMaintenance = acting;
         try {
             status = acting == null ? null : acting.round();
         } catch (ClusterException e) {
-            storeMaintenance = acting;
+            throw e;
+        } catch (RuntimeException | Error e) {
+            // An unforeseen failure may leave the counts half updated, so the next round begins afresh.
+            storeMaintenance = null;
             throw e;
         }
-        storeMaintenance = acting;
+    }
+
+    /**
+     * Decides what to tell the reader of a file that no holder has. The file is lost only if it is still needed. Otherwise
+     * it was collected after the reader's pin or lease had lapsed, which only the leader knows.
+     */
+    public UnreadableFileException explain(LostFileException absence) {
+        FileRef file = absence.file();
+        Optional<Member> leader = cluster.membership().leader();
+        try {
+            if (leader.isPresent()) {
+                return cluster.rpc().call(leader.get(), GIVEN_UP, file, PATIENCE)
+                        ? UnreadableFileException.collected(file, absence.machines())
+                        : absence;
+            }
+        } catch (RpcException _) {
+            // Another gateway is taking over.
+        }
+        return UnreadableFileException.unreachable(
+                file,
+                absence.machines(),
+                "no copy was found, and no leading gateway has said whether there should be one");
     }
 
     public StoreStatus status() throws InterruptedException {

@@ -1,32 +1,46 @@
 package dev.weft.store.maintenance;
 
+import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.transfer.FileReader;
 import io.airlift.log.Logger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** Fetches the copies that this node lacks, one at a time. */
+/** Fetches the copies that this node lacks, one at a time, and remembers what keeps it from doing so. */
 public final class Repairer {
     private static final Logger log = Logger.get(Repairer.class);
 
-    /** Bounds the effort spent in each round on files that nobody has. */
+    /** Bounds the effort spent in each round on files that cannot be had, and whose failure is no news. */
     private static final int FAILURES_MAX = 16;
 
     private final LocalCopies copies;
     private final FileReader reader;
+    private final BooleanSupplier diskInTrouble;
     private final RandomGenerator random;
     private final AtomicReference<List<FileRef>> assignment = new AtomicReference<>();
+
+    /** The assigned files that were lost when they were last tried. */
+    private final Set<FileRef> lost = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean diskRefuses;
     private boolean failing;
 
-    public Repairer(LocalCopies copies, FileReader reader, RandomGenerator random) {
+    public Repairer(LocalCopies copies, FileReader reader, BooleanSupplier diskInTrouble, RandomGenerator random) {
         this.copies = copies;
         this.reader = reader;
+        this.diskInTrouble = diskInTrouble;
         this.random = random;
     }
 
@@ -36,9 +50,12 @@ public final class Repairer {
         if (assigned == null) {
             return;
         }
-        // The order is fresh each time, so that lost files cannot starve the others.
+        lost.retainAll(new HashSet<>(assigned));
+        // The order is fresh each time, so that files which cannot be had do not starve the others.
         List<FileRef> files = new ArrayList<>(assigned);
         Collections.shuffle(files, random);
+        files.sort(Comparator.comparing(lost::contains));
+        boolean refused = diskRefuses && !copies.canWrite();
         int restored = 0;
         int failures = 0;
         for (FileRef file : files) {
@@ -46,16 +63,16 @@ public final class Repairer {
                 break;
             }
             try {
-                if (!copies.has(file)) {
-                    reader.restore(file);
-                    restored++;
-                }
+                restored += obtain(file) ? 1 : 0;
+                lost.remove(file);
             } catch (StoreException e) {
-                if (failures++ == 0 && !failing) {
+                refused |= e.reason() == Reason.DISK_FULL || e.reason() == Reason.DISK_FAILED;
+                if (!noteLoss(file, e) && failures++ == 0 && !failing) {
                     log.warn("Cannot restore a copy: %s", e.getMessage());
                 }
             }
         }
+        diskRefuses = refused;
         failing = failures > 0;
         if (restored > 0) {
             log.info("Restored %d of %d missing copies", restored, files.size());
@@ -64,5 +81,37 @@ public final class Repairer {
 
     void assign(List<FileRef> files) {
         assignment.set(files);
+    }
+
+    boolean isLost(FileRef file) {
+        return lost.contains(file);
+    }
+
+    /** How many bytes of copies this node could take. That is none while its disk is full or failing. */
+    long roomBytes() {
+        return diskRefuses || diskInTrouble.getAsBoolean() ? 0 : Math.max(0, copies.freeBytes() - DiskReserve.BYTES);
+    }
+
+    /** Returns whether there was anything to do. */
+    private boolean obtain(FileRef file) {
+        if (copies.has(file)) {
+            return false;
+        }
+        if (!copies.recover(file)) {
+            if (copies.freeBytes() - file.size() < DiskReserve.BYTES) {
+                throw new StoreException(Reason.DISK_FULL, "This node has no room for file " + file);
+            }
+            reader.restore(file);
+        }
+        return true;
+    }
+
+    /** Returns whether the failure is the first to show that the file is lost. */
+    private boolean noteLoss(FileRef file, StoreException failure) {
+        if (failure.reason() == Reason.LOST) {
+            return lost.add(file);
+        }
+        lost.remove(file);
+        return false;
     }
 }

@@ -9,7 +9,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -22,9 +21,9 @@ import dev.weft.store.maintenance.Scrubber.Audit;
 import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -50,6 +49,9 @@ public final class StoreMaintenance {
     private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of());
     private CollectionHorizon lastHorizon = new CollectionHorizon(0, Set.of(), 0);
 
+    /** The files of which {@link #live} says whether they are needed, leaving aside the pins of silent nodes. */
+    private volatile CollectionHorizon known = lastHorizon;
+
     /** The groups that had every live file in the last round. */
     private Set<Integer> wholeGroups = Set.of();
 
@@ -73,7 +75,12 @@ public final class StoreMaintenance {
         Snapshot snapshot = cluster.catalog().snapshot();
         LeaseCensus.Result claimed = census.take(snapshot);
         lists.nextRound();
-        live.update(claimed.roots(), snapshot.revision(), this::childrenOf);
+        live.update(
+                claimed.roots(),
+                snapshot.revision(),
+                rootRevisions(snapshot),
+                manifest -> manifests.apply(manifest).children());
+        known = new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo());
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
         var horizon = new CollectionHorizon(
                 snapshot.revision(), claimed.openLeases(), uncertainUpTo, laggingGateways.keptUpTo(snapshot));
@@ -86,9 +93,23 @@ public final class StoreMaintenance {
                 .filter(group -> lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
                 .map(CopyGroup::id)
                 .collect(toSet());
-        StoreStatus status = lastFindings.status(groups);
+        StoreStatus status = new Stocktaking(snapshot, horizon, lastFindings).status(groups);
         mover.act(snapshot, groups, horizon, lastFindings);
         return status;
+    }
+
+    /** Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. Any thread may call this. */
+    boolean hasGivenUp(FileRef file) {
+        return known.covers(file) && !live.contains(file);
+    }
+
+    /** The earliest revision at which an entry of the snapshot was written that names each root. */
+    private static Map<FileRef, Long> rootRevisions(Snapshot snapshot) {
+        Map<FileRef, Long> revisions = new HashMap<>();
+        for (Entry entry : snapshot.scan("")) {
+            entry.roots().forEach(root -> revisions.merge(FileRef.parse(root), entry.revision(), Math::min));
+        }
+        return revisions;
     }
 
     private Map<String, Report> sweep(Snapshot snapshot, List<CopyGroup> groups, CollectionHorizon horizon) {
@@ -155,15 +176,6 @@ public final class StoreMaintenance {
                     new SweepOrder(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere, audits);
             return cluster.rpc().call(node, SweepOrder.RUN, sweepOrder, SWEEP_TIMEOUT);
         });
-    }
-
-    private Optional<List<FileRef>> childrenOf(FileRef manifest) {
-        try {
-            return Optional.of(manifests.apply(manifest).children());
-        } catch (ClusterException e) {
-            log.debug("Cannot read a manifest: %s", e.getMessage());
-            return Optional.empty();
-        }
     }
 
     private static List<Integer> ids(List<CopyGroup> groups) {

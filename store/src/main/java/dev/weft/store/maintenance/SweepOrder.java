@@ -5,6 +5,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.maintenance.Scrubber.Audit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -35,10 +36,17 @@ record SweepOrder(
     record Edit(long fromStamp, long toStamp) {}
 
     /**
+     * @param roomBytes how many bytes of copies the node could take
      * @param groups those in which the node has or lacks anything
      * @param audited those of the order's audits that were done before the rest of the report was made
      */
-    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups, Set<Integer> audited) {
+    record Report(
+            long files,
+            long bytes,
+            long freeBytes,
+            long roomBytes,
+            Map<Integer, Holding> groups,
+            Set<Integer> audited) {
         Holding of(int group) {
             return groups.getOrDefault(group, Holding.NONE);
         }
@@ -47,9 +55,11 @@ record SweepOrder(
     /**
      * @param kept how many copies the node has that are not garbage
      * @param missing how many listed files it has no good copy of
+     * @param lost how many of those it has found that nobody has
+     * @param anyLost one of them
      * @param unlisted if the group is moving, the kept files that are not on the list
      */
-    record Holding(long kept, long missing, List<FileRef> unlisted) {
-        static final Holding NONE = new Holding(0, 0, List.of());
+    record Holding(long kept, long missing, long lost, Optional<FileRef> anyLost, List<FileRef> unlisted) {
+        static final Holding NONE = new Holding(0, 0, 0, Optional.empty(), List.of());
     }
 }

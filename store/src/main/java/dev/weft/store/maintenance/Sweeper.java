@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
@@ -116,6 +117,8 @@ public final class Sweeper {
     private Report report(SweepOrder sweepOrder, List<FileRef> missingFiles, Set<Integer> audited) {
         Multiset<Integer> missing = HashMultiset.create();
         missingFiles.forEach(file -> missing.add(file.group()));
+        ListMultimap<Integer, FileRef> lost =
+                Multimaps.index(Iterables.filter(missingFiles, repairer::isLost), FileRef::group);
         Multiset<Integer> kept = HashMultiset.create();
         ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
         long files = 0;
@@ -132,9 +135,16 @@ public final class Sweeper {
         }
         Map<Integer, Holding> groups = new TreeMap<>();
         for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
-            groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
+            groups.put(
+                    group,
+                    new Holding(
+                            kept.count(group),
+                            missing.count(group),
+                            lost.get(group).size(),
+                            lost.get(group).stream().findFirst(),
+                            unlisted.get(group)));
         }
-        return new Report(files, bytes, copies.freeBytes(), groups, audited);
+        return new Report(files, bytes, copies.freeBytes(), repairer.roomBytes(), groups, audited);
     }
 
     private void requireList(long stamp) {

@@ -10,6 +10,7 @@ import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -82,7 +83,7 @@ public final class StoreNode implements Store {
         manifestCache = new ManifestCache(this::readAll);
         maintenanceLeadership = new MaintenanceLeadership(
                 cluster, () -> new StoreMaintenance(cluster, executor, manifestCache::read, GRACE, random));
-        var repairer = new Repairer(copies, reader, random);
+        var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
         new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());
         periodicTasks = List.of(
@@ -132,7 +133,11 @@ public final class StoreNode implements Store {
 
     @Override
     public void read(FileRef file, long position, ByteBuffer into) {
-        reader.read(file, position, into);
+        try {
+            reader.read(file, position, into);
+        } catch (LostFileException e) {
+            throw maintenanceLeadership.explain(e);
+        }
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.weft.store.transfer;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -73,8 +72,8 @@ public final class CopyReceiver implements AutoCloseable {
 
     /** Installs a synced draft, unless its group has changed since the revision. */
     boolean admit(DraftCopy draft, FileRef file, long groupRevision) {
-        // A view from before a recovery may show a group that the catalog has lost.
-        view.atLeast(Math.max(groupRevision, Lineage.startOf(file.id().lease())));
+        // Maintenance counts on a group that is moving, or that a recovery has lost, taking no file of a later lease.
+        view.atLeast(Math.max(groupRevision, file.id().lease()));
         admissions.readLock().lock();
         try {
             boolean unchanged = view.current()

@@ -2,6 +2,7 @@ package dev.weft.store.transfer;
 
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.FileRef;
+import dev.weft.store.disk.LocalCopies.Finding;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -46,7 +47,7 @@ final class FileCalls {
      *
      * @param checksum covers the bytes that travel with the answer, since TCP's own checksum is too weak
      */
-    record Bytes(boolean found, int checksum) {}
+    record Bytes(Finding finding, int checksum) {}
 
     record Files(List<FileRef> files) {}
 

@@ -17,6 +17,7 @@ import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.disk.DraftCopy;
 import dev.weft.store.disk.LocalCopies;
+import dev.weft.store.disk.LocalCopies.Finding;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.GroupView;
@@ -53,12 +54,25 @@ public final class FileReader {
     private enum Miss {
         NO_COPY("has no good copy"),
         GONE("has lost its disk or left the cluster"),
+        CANNOT_READ("cannot read its disk"),
         SILENT("does not answer");
 
         private final String words;
 
         Miss(String words) {
             this.words = words;
+        }
+
+        static Optional<Miss> of(Finding finding) {
+            return switch (finding) {
+                case READ -> Optional.empty();
+                case NO_GOOD_COPY -> Optional.of(NO_COPY);
+                case CANNOT_READ -> Optional.of(CANNOT_READ);
+            };
+        }
+
+        boolean mayPass() {
+            return this == CANNOT_READ || this == SILENT;
         }
     }
 
@@ -164,12 +178,12 @@ public final class FileReader {
 
     private Optional<Miss> ask(Member holder, Range range, ByteBuffer into, Duration timeout) {
         if (holder.id().equals(cluster.self().id())) {
-            return copies.read(range.file(), range.position(), into) ? Optional.empty() : Optional.of(Miss.NO_COPY);
+            return Miss.of(copies.look(range.file(), range.position(), into));
         }
         try {
             RpcMessage<Bytes> answer = cluster.rpc().exchange(holder, FileCalls.READ, RpcMessage.of(range), timeout);
-            if (!answer.value().found()) {
-                return Optional.of(Miss.NO_COPY);
+            if (answer.value().finding() != Finding.READ) {
+                return Miss.of(answer.value().finding());
             }
             if (answer.data().remaining() == range.length()
                     && FileCalls.checksum(answer.data()) == answer.value().checksum()) {
@@ -204,7 +218,7 @@ public final class FileReader {
                 .sorted()
                 .toList();
         String why = misses.isEmpty() ? "no machine is known to hold it" : details;
-        return certain && !misses.containsValue(Miss.SILENT)
+        return certain && misses.values().stream().noneMatch(Miss::mayPass)
                 ? new LostFileException(file, machines, why)
                 : UnreadableFileException.unreachable(file, machines, why);
     }
@@ -214,9 +228,10 @@ public final class FileReader {
         Objects.checkFromIndexSize(
                 range.position(), range.length(), range.file().size());
         var bytes = ByteBuffer.allocate(range.length());
-        if (!copies.read(range.file(), range.position(), bytes)) {
-            return RpcMessage.of(new Bytes(false, 0));
+        Finding finding = copies.look(range.file(), range.position(), bytes);
+        if (finding != Finding.READ) {
+            return RpcMessage.of(new Bytes(finding, 0));
         }
-        return new RpcMessage<>(new Bytes(true, FileCalls.checksum(bytes.flip())), bytes);
+        return new RpcMessage<>(new Bytes(finding, FileCalls.checksum(bytes.flip())), bytes);
     }
 }

@@ -18,7 +18,7 @@ final class RegroupingTest {
     private static final List<Member> NODES = HomeGroupsTest.members(6, 5, 2);
 
     /**
-     * One letter for each node: up, silent, given up, draining or removed. Even nodes are on one rack, and node 5 shares
+     * One letter for each node: up, silent, given up, draining, removed, without room, or with a disk that has failed (x). Even nodes are on one rack, and node 5 shares
      * the machine of node 0. A holder with a plus is joining, and one with a minus is leaving.
      */
     @ParameterizedTest(name = "{0}")
@@ -34,6 +34,14 @@ final class RegroupingTest {
         "a drain may go from three copies to two,  uud,    3, 0 1 2,   0 1 2-",
         "a drain never leaves one copy,            ud,     2, 0 1,     0 1",
         "nobody joins with nobody to copy from,    gguu,   2, 0 1,     0 1",
+        "a failed disk is replaced,                uxuu,   2, 0 1,     0 1- 3+",
+        "a failed disk stays if there is no other, uux,    3, 0 1 2,   0 1 2",
+        "a disk without room is passed over,       uguw,   2, 0 1,     0 1- 2+",
+        "a drain does not wait for a failed disk,  uxdu,   3, 0 1 2,   0 1- 2- 3+",
+        "nor for a third holder that is silent,    ugdu,   3, 0 1 2,   0 1- 2- 3+",
+        "a group in one rack spreads out,          uuu,    2, 0 2,     0 2- 1+",
+        "but not to a rack that has no room,       uwu,    2, 0 2,     0 2",
+        "and stays if that rack goes away again,   ugu,    2, 0 2- 1+, 0 2 1+-",
     })
     void plans(String story, String states, int copies, String before, String after) {
         List<Member> members = new ArrayList<>();
@@ -47,7 +55,8 @@ final class RegroupingTest {
                 1,
                 copies,
                 Arrays.stream(before.split(" ")).map(RegroupingTest::parse).toList());
-        var regrouping = new Regrouping(members, nodesThatAre("ud", states), nodesThatAre("g", states), List.of(group));
+        var regrouping = new Regrouping(
+                members, nodesThatAre("udwx", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
 
         CopyGroup planned = regrouping.plan(group);
         assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))
@@ -60,9 +69,22 @@ final class RegroupingTest {
     void aNodeThatHasMovedToItsPartnersMachineIsReplaced() {
         var group = new CopyGroup(
                 1, 2, List.of(Holder.of(NODES.get(0)), new Holder(NODES.get(5).id(), "elsewhere", false, false)));
-        var regrouping = new Regrouping(NODES, nodesThatAre("u", "uuuuuu"), Set.of(), List.of(group));
+        var regrouping =
+                new Regrouping(NODES, nodesThatAre("u", "uuuuuu"), Set.of(), new DisksOf("uuuuuu"), List.of(group));
 
         assertThat(regrouping.plan(group).holders()).map(RegroupingTest::print).containsExactly("0", "5-", "1+");
+    }
+
+    private record DisksOf(String states) implements Regrouping.Disks {
+        @Override
+        public boolean hasRoom(String node, CopyGroup group) {
+            return !nodesThatAre("wx", states).contains(node);
+        }
+
+        @Override
+        public boolean hasFailed(String node, CopyGroup group) {
+            return nodesThatAre("x", states).contains(node);
+        }
     }
 
     private static Set<String> nodesThatAre(String letters, String states) {

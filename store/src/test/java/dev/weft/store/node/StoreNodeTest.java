@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -22,24 +25,31 @@ import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stores on real directories in one process. Rounds of maintenance happen only when a test asks for them. */
 final class StoreNodeTest {
-    private record Node(ClusterNode cluster, StoreNode store, Path directory) {}
+    private record Node(ClusterNode cluster, StoreNode store, Path directory, FaultyDisk disk) {}
 
-    private final MemoryCluster cluster = new MemoryCluster();
+    private final SkippingClock clock = new SkippingClock();
+    private final MemoryCluster cluster = new MemoryCluster(clock);
     private final List<Node> nodes = new ArrayList<>();
     private final Random random = new Random(1);
     private final byte[] bytes = new byte[3_500_000];
@@ -276,15 +286,7 @@ final class StoreNodeTest {
     @Test
     void aLostManifestProtectsOlderFilesButNotLaterOnes() throws IOException {
         start(2);
-        FileRef child;
-        try (OpenLease open = store(0).openLease("test")) {
-            child = store(0).write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(bytes))
-                    .ref();
-            FileRef root = manifest(open.lease(), List.of(child));
-            publish(open.lease(), "t", root);
-            Files.delete(copy(0, root));
-            Files.delete(copy(1, root));
-        }
+        FileRef child = commitUnderALostManifest("t");
         runMaintenance();
         FileRef later = commit("u", CopyPlacement.table());
         drop("u");
@@ -343,6 +345,358 @@ final class StoreNodeTest {
 
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).hasSize(2);
+    }
+
+    @Test
+    void aWriteHasTwoCopiesWhileADrainWaitsForAnotherMachine() throws IOException {
+        start(3);
+        commit("before", CopyPlacement.table());
+        setState(Member.State.DRAINING, id(1), id(2));
+        runMaintenance();
+
+        FileRef file = commit("during", CopyPlacement.table());
+        runMaintenance();
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+        assertThat(waits()).containsExactly("another machine that can take the copies of machine-1");
+
+        nodes.get(1).cluster().close();
+        assertThatThrownBy(() -> commit("alone", CopyPlacement.table())).hasMessageContaining("Too few machines");
+
+        restart(1);
+        start(1);
+        runMaintenance();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isEmpty();
+        assertThat(copiesOf(file)).contains(0, 3);
+    }
+
+    @Test
+    void aWriteOnNodesWithoutTheirDisksOutlivesTheReturnOfTheDisks() throws IOException {
+        start(4);
+        commit(2, "old", CopyPlacement.modelVersion());
+        List<Member> withDisks = List.of(self(2), self(3));
+        replaceDisks(2, 3);
+
+        FileRef file = commit(2, "new", CopyPlacement.modelVersion());
+        runMaintenance();
+        nodes.set(2, open(cluster.start(withDisks.getFirst())));
+        nodes.set(3, open(cluster.start(withDisks.getLast())));
+        runMaintenance();
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).hasSize(2);
+    }
+
+    @Test
+    void nodesThatAllLackTheirDisksTakeNoWriteUntilWhatIsLostHasBeenDropped() throws IOException {
+        start(2);
+        commit("old", CopyPlacement.table());
+        replaceDisks(0, 1);
+        runMaintenance();
+
+        assertThatThrownBy(() -> commit("new", CopyPlacement.table()))
+                .hasMessageContainingAll("machine-0, machine-1", "Put the disks back");
+
+        drop("old");
+        runMaintenance();
+        assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(2);
+    }
+
+    @Test
+    void disksThatAreLostOneAfterAnotherStopNoWriteThoughEachTookAFileAlong() throws IOException {
+        start(4);
+        commit(0, "first", CopyPlacement.modelVersion());
+        commit(2, "second", CopyPlacement.modelVersion());
+        replaceDisks(0, 1);
+        commit("between", CopyPlacement.table());
+        replaceDisks(2, 3);
+        runMaintenance();
+
+        assertThat(copiesOf(commit("after", CopyPlacement.table()))).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHolderWhoseDiskTakesNoCopiesIsReplacedThoughItsProcessLives(boolean full) throws IOException {
+        start(3);
+        FileRef file = commit("t", CopyPlacement.table());
+        nodes.get(2).disk().full = full;
+        nodes.get(2).disk().failsWrites = !full;
+        Files.delete(copy(2, file));
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(waits()).containsExactly("the disk of machine-2, which is full or failing");
+
+        start(1);
+        runMaintenance();
+
+        assertThat(copiesOf(file)).containsExactly(0, 1, 3);
+        assertThat(groupOf(file).nodes()).containsExactly(id(0), id(1), id(3));
+    }
+
+    @Test
+    void aDrainPassesOverAFullDiskAndGivesUpOnAFailingOne() throws IOException {
+        start(3);
+        FileRef file = commit("t", CopyPlacement.table());
+        start(3);
+        nodes.get(3).disk().full = true;
+        nodes.get(4).disk().failsWrites = true;
+
+        setState(Member.State.DRAINING, id(2));
+        runMaintenance();
+        assertThat(groupOf(file).nodes()).doesNotContain(id(3));
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+        assertThat(copiesOf(file)).contains(0, 1, 5);
+    }
+
+    @Test
+    void aDrainEndsBesideADeadDiskOnceTwoOtherMachinesHaveItsFiles() throws IOException {
+        start(3);
+        FileRef file = commit("t", CopyPlacement.table());
+        start(1);
+        nodes.get(1).disk().failsWrites = true;
+        Files.delete(copy(1, file));
+
+        setState(Member.State.DRAINING, id(2));
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+        assertThat(copiesOf(file)).contains(0, 3);
+    }
+
+    @Test
+    void aDeadNodeDrainsBesideALostManifestThatItNeverHeld() throws IOException {
+        start(2);
+        commitUnderALostManifest("unlucky");
+        start(2);
+        FileRef file = commit(3, "t", CopyPlacement.modelVersion());
+        String dead = id(3);
+        assertThat(groupOf(file).nodes()).contains(dead);
+        nodes.remove(3).cluster().close();
+
+        setState(Member.State.DRAINING, dead);
+        runMaintenance();
+
+        assertThat(Member.in(cluster.catalog().snapshot(), dead)).isEmpty();
+        assertThat(copiesOf(file)).hasSize(2);
+    }
+
+    @Test
+    void aLostManifestProtectsNoFileThatWasWrittenAfterItThoughBeforeTheFirstRound() throws IOException {
+        start(2);
+        FileRef child = commitUnderALostManifest("unlucky");
+        FileRef later = commit("later", CopyPlacement.table());
+        runMaintenance();
+
+        drop("later");
+        runMaintenance();
+
+        assertThat(copiesOf(later)).isEmpty();
+        assertThat(copiesOf(child)).hasSize(2);
+        assertThat(store(0).status().lostFiles()).isEqualTo(1);
+    }
+
+    @Test
+    void theStatusCountsFilesWhoseHoldersOrWhoseGroupAreGone() throws IOException {
+        start(4);
+        commit(2, "replaced", CopyPlacement.modelVersion());
+        FileRef forgotten = commit("forgotten", CopyPlacement.modelVersion());
+        replaceDisks(2, 3);
+        drop(CopyGroup.key(forgotten.group()));
+        runMaintenance();
+
+        assertThat(store(0).status().files()).isEqualTo(2);
+        assertThat(store(0).status().missingCopies()).isEqualTo(4);
+        assertThat(store(0).status().lostFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void copiesSpreadOverTheRacksAgainWhenARackReturns() throws IOException {
+        start(3);
+        nodes.add(open(cluster.addNode("far", "other")));
+        FileRef before = commit("before", CopyPlacement.table());
+        assertThat(copiesOf(before)).contains(3);
+        Member far = self(3);
+        nodes.remove(3).cluster().close();
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(groupOf(before).nodes()).doesNotContain(far.id());
+        FileRef during = commit("during", CopyPlacement.modelVersion());
+
+        nodes.add(open(cluster.start(far)));
+        runMaintenance();
+
+        assertThat(copiesOf(before)).hasSize(3).contains(3);
+        assertThat(copiesOf(during)).hasSize(2).contains(3);
+    }
+
+    @Test
+    void newFilesSpanRacksOfUnequalSize() throws IOException {
+        start(5);
+        nodes.add(open(cluster.addNode("far", "other")));
+
+        for (int writer = 0; writer < nodes.size(); writer++) {
+            assertThat(copiesOf(commit(writer, "t", CopyPlacement.modelVersion())))
+                    .hasSize(2)
+                    .contains(writer, 5);
+        }
+    }
+
+    @Test
+    void twoDisksThatEndUpInOneMachineBothKeepTheirCopiesUntilThereIsAnother() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        Member moved = self(1);
+        nodes.set(
+                1,
+                open(cluster.start(new Member(
+                        moved.id(),
+                        moved.address(),
+                        "machine-0",
+                        moved.rack(),
+                        false,
+                        true,
+                        1,
+                        moved.memoryBytes(),
+                        moved.state()))));
+        runMaintenance();
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+
+        start(1);
+        runMaintenance();
+        assertThat(copiesOf(file)).containsExactly(0, 2);
+    }
+
+    @Test
+    void aFolderThatIsAwayLosesNothingAndItsCopiesCountAgainWithoutBeingWritten() throws IOException {
+        start(1);
+        FileRef file = commit("t", CopyPlacement.table());
+        FileRef dropped = commit("dropped", CopyPlacement.table());
+        Path away = Files.move(nodes.getFirst().directory(), directory.resolve("away"));
+        assertThatThrownBy(() -> store(0).readAll(file)).hasMessageContaining("this can be retried");
+        runMaintenance();
+
+        Files.move(away, nodes.getFirst().directory());
+        nodes.getFirst().disk().full = true;
+        drop("dropped");
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        runMaintenance();
+        assertThat(store(0).status().missingCopies()).isZero();
+        assertThat(copiesOf(dropped)).isEmpty();
+    }
+
+    @Test
+    void aLostFileIsBackAsSoonAsACopyIs() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.table());
+        Path aside = Files.move(copy(0, file), directory.resolve("aside"));
+        Files.delete(copy(1, file));
+        restart(0);
+        assertThatThrownBy(() -> store(1).readAll(file)).isInstanceOf(LostFileException.class);
+        runMaintenance();
+
+        Files.move(aside, copy(0, file));
+
+        assertThat(store(1).readAll(file)).isEqualTo(bytes);
+        runMaintenance();
+        assertThat(store(0).status().missingCopies()).isZero();
+        assertThat(store(0).status().lostFiles()).isZero();
+    }
+
+    @Test
+    void aReadErrorOnEveryHolderIsNoLoss() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.table());
+        nodes.forEach(node -> node.disk().failsReads = true);
+
+        assertThatThrownBy(() -> store(0).readAll(file))
+                .hasMessageContainingAll("machine-1 cannot read its disk", "this can be retried");
+
+        nodes.forEach(node -> node.disk().failsReads = false);
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+    }
+
+    @Test
+    void aReaderWhosePinHasLapsedIsToldToRetry() throws IOException {
+        start(4);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        try (PinnedSnapshot _ = store(3).pin()) {
+            drop("t");
+            cluster.network().deliverIf((_, to) -> !to.equals(id(3)));
+            runMaintenanceBeyondTheGracePeriod();
+            cluster.network().deliverIf((_, _) -> true);
+            assertThat(copiesOf(file)).isEmpty();
+
+            for (int reader : List.of(2, 3)) {
+                assertThatThrownBy(() -> store(reader).readAll(file))
+                        .isNotInstanceOf(LostFileException.class)
+                        .hasMessageContaining("has expired; the statement can be retried");
+            }
+        }
+    }
+
+    /** Maintenance deletes a retiring group once the leases from before its retirement have ended, whoever is silent. */
+    @Test
+    void aRetiringGroupTakesNoFileOfALaterLeaseThoughItsHoldersHaveNotHeard() throws IOException {
+        var heard = new AtomicReference<Snapshot>();
+        for (int index = 0; index < 2; index++) {
+            ClusterNode node = cluster.addNode();
+            Catalog lagging = overriding(
+                    Catalog.class,
+                    node.catalog(),
+                    "latest",
+                    () -> heard.get() == null ? node.catalog().latest() : heard.get());
+            nodes.add(open(overriding(ClusterNode.class, node, "catalog", () -> lagging)));
+        }
+        CopyGroup group = groupOf(commit("t", CopyPlacement.modelVersion()));
+        heard.set(cluster.catalog().snapshot());
+        put(group.with(
+                group.holders().stream().map(holder -> holder.leaving(true)).toList()));
+
+        assertThat(commit("u", CopyPlacement.modelVersion()).group()).isNotEqualTo(group.id());
+    }
+
+    private static <T> T overriding(Class<T> type, T real, String method, Supplier<?> answer) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, called, arguments) ->
+                        called.getName().equals(method) ? answer.get() : called.invoke(real, arguments)));
+    }
+
+    /** Returns the one file that the manifest lists. */
+    private FileRef commitUnderALostManifest(String key) throws IOException {
+        try (OpenLease open = store(0).openLease("test")) {
+            FileRef child = store(0).write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(bytes))
+                    .ref();
+            FileRef root = manifest(open.lease(), List.of(child));
+            publish(open.lease(), key, root);
+            for (int holder : copiesOf(root)) {
+                Files.delete(copy(holder, root));
+            }
+            return child;
+        }
+    }
+
+    private List<String> waits() {
+        return store(0).status().groups().stream()
+                .flatMap(group -> group.waitsFor().stream())
+                .distinct()
+                .toList();
+    }
+
+    private void restart(int node) throws IOException {
+        nodes.set(node, open(cluster.start(self(node))));
+    }
+
+    private void replaceDisks(int... some) throws IOException {
+        for (int node : some) {
+            nodes.set(node, open(cluster.start(withEmptyDisk(self(node)))));
+        }
+    }
+
+    private Member self(int node) {
+        return nodes.get(node).cluster().self();
     }
 
     private static Member withEmptyDisk(Member old) {
@@ -483,7 +837,8 @@ final class StoreNodeTest {
 
     private Node open(ClusterNode node) throws IOException {
         Path path = directory.resolve(node.self().id());
-        return new Node(node, new StoreNode(node, new DirectoryDisk(path), Runnable::run, random), path);
+        var disk = new FaultyDisk(new DirectoryDisk(path));
+        return new Node(node, new StoreNode(node, disk, Runnable::run, random), path, disk);
     }
 
     /** As many rounds as the longest chain of consequences takes. */
@@ -494,9 +849,21 @@ final class StoreNodeTest {
         }
     }
 
+    private void runMaintenanceBeyondTheGracePeriod() {
+        for (int step = 0; step < 12; step++) {
+            clock.sleep(Duration.ofSeconds(10));
+            runMaintenance();
+        }
+    }
+
     private FileRef commit(String key, CopyPlacement placement) {
+        return commit(0, key, placement);
+    }
+
+    private FileRef commit(int writer, String key, CopyPlacement placement) {
         try (OpenLease open = store(0).openLease("test")) {
-            FileRef file = store(0).write(open.lease(), placement, ByteBuffer.wrap(bytes))
+            FileRef file = store(writer)
+                    .write(open.lease(), placement, ByteBuffer.wrap(bytes))
                     .ref();
             publish(open.lease(), key, file);
             return file;

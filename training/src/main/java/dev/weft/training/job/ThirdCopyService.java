@@ -17,16 +17,13 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import dev.weft.training.job.records.ThirdCopyRecord;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.Models;
 import dev.weft.training.version.HolderCalls;
-import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -90,54 +87,6 @@ public final class ThirdCopyService implements AutoCloseable {
                         due.model().name(), e.getMessage());
             }
         }
-        for (Model model : Models.all(cluster.catalog().latest())) {
-            try {
-                if (cluster.catalog().isLeader() && machinesUp() >= Version.SAFE_COPIES) {
-                    releaseLostHistory(model);
-                }
-            } catch (ClusterException e) {
-                LOG.debug("The history of model '%s' cannot be checked now: %s", model.name(), e.getMessage());
-            }
-        }
-    }
-
-    /**
-     * Once a job has found a part of the history lost, the versions that have their third copy already must let go of it too.
-     * They may be kept for good, and every backup would fail for as long as one of them named the file.
-     */
-    private void releaseLostHistory(Model model) {
-        List<Version> versions = Versions.all(cluster.catalog().latest(), model);
-        if (versions.size() < 2) {
-            return;
-        }
-        List<FileRef> lost = VersionManifest.read(store, versions.getLast().manifest())
-                .history()
-                .lostFiles();
-        if (lost.isEmpty()) {
-            return;
-        }
-        for (Version version : versions.stream().filter(Version::isSafe).toList()) {
-            VersionManifest content = VersionManifest.read(store, version.manifest());
-            if (Collections.disjoint(content.history().files(), lost)) {
-                continue;
-            }
-            LossHistory rest = content.history().markingLost(store);
-            if (!rest.equals(content.history())) {
-                try (OpenLease open = store.openLease("the history of model " + model.name())) {
-                    FileRef manifest = store.writeManifest(
-                                    open.lease(),
-                                    SAFE,
-                                    content.withHistory(rest).toManifest())
-                            .ref();
-                    cluster.catalog()
-                            .update(snapshot ->
-                                    ThirdCopyRecord.record(snapshot, model, version, manifest, open.lease()));
-                }
-                LOG.info(
-                        "Version %d of model '%s' no longer needs the lost part of its history",
-                        version.number(), model.name());
-            }
-        }
     }
 
     private long machinesUp() {
@@ -187,7 +136,7 @@ public final class ThirdCopyService implements AutoCloseable {
                         .map(tile -> tile.in(copies.get(tile.file())))
                         .toList(),
                 versionManifest.shards(),
-                versionManifest.history().markingLost(store));
+                versionManifest.history());
         return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
     }
 

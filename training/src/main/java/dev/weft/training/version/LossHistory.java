@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The loss of every iteration up to a version. The latest are in the version's manifest, so that most commits write no
@@ -32,8 +34,9 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
     /**
      * A file of losses. Its layout is covered by the format of the {@link VersionManifest} that names it.
      *
-     * @param lost whether every copy is known to be gone. Later versions then no longer depend on the file, so that it
-     *     fails no backup, and is not for ever reported as missing
+     * @param file holds the losses, or is the manifest of a version whose history has them
+     * @param lost whether the history does not keep the file alive, because it was lost when a restore was made. A file that is
+     *     lost at any other time stays in the history, since its disks may come back
      */
     public record Segment(FileRef file, long firstIteration, long lastIteration, boolean lost) {
         public Segment(FileRef file, long firstIteration, long lastIteration) {
@@ -42,11 +45,22 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
 
         /** @throws ModelException if it is lost */
         public List<IterationLoss> read(Store store) {
-            ByteBuffer bytes = ByteBuffer.wrap(bytes(store)
-                    .orElseThrow(() -> new ModelException(
+            try {
+                return file.manifest()
+                        ? VersionManifest.read(store, file).history().between(firstIteration, lastIteration, store)
+                        : parse(ByteBuffer.wrap(store.readAll(file)));
+            } catch (UnreadableFileException e) {
+                if (lost || e.lost()) {
+                    throw new ModelException(
                             ModelException.Reason.LOST,
                             "The losses of iterations %d to %d are lost; WHERE iteration NOT BETWEEN %1$d AND %2$d reads the rest"
-                                    .formatted(firstIteration, lastIteration))));
+                                    .formatted(firstIteration, lastIteration));
+                }
+                throw e;
+            }
+        }
+
+        private static List<IterationLoss> parse(ByteBuffer bytes) {
             List<IterationLoss> losses = new ArrayList<>();
             while (bytes.hasRemaining()) {
                 losses.add(new IterationLoss(
@@ -56,28 +70,6 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
                         Optional.of(bytes.getFloat()).filter(loss -> loss != NOT_SCORED)));
             }
             return losses;
-        }
-
-        /** The segment's bytes, or nothing if it is lost. */
-        private Optional<byte[]> bytes(Store store) {
-            try {
-                return lost ? Optional.empty() : Optional.of(store.readAll(file));
-            } catch (UnreadableFileException e) {
-                if (e.lost()) {
-                    return Optional.empty();
-                }
-                throw e;
-            }
-        }
-
-        private Segment checked(Store store) {
-            try {
-                return new Segment(
-                        file, firstIteration, lastIteration, bytes(store).isEmpty());
-            } catch (UnreadableFileException _) {
-                // Its holders may yet come back.
-                return this;
-            }
         }
 
         long count() {
@@ -93,24 +85,31 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
                 .toList();
     }
 
-    /** The files that the history has given up as lost. */
-    public List<FileRef> lostFiles() {
-        return segments.stream().filter(Segment::lost).map(Segment::file).toList();
-    }
-
-    public LossHistory markingLost(Store store) {
-        if (files().isEmpty()) {
-            return this;
-        }
-        var holders = store.locate(files());
+    /** The same history, which no longer depends on some files. It is for another cluster, where they cannot come back. */
+    public LossHistory without(Set<FileRef> absent) {
         return new LossHistory(
                 segments.stream()
-                        .map(segment ->
-                                segment.lost() || !holders.get(segment.file()).isEmpty()
-                                        ? segment
-                                        : segment.checked(store))
+                        .map(segment -> absent.contains(segment.file())
+                                ? new Segment(segment.file(), segment.firstIteration(), segment.lastIteration(), true)
+                                : segment)
                         .toList(),
                 recent);
+    }
+
+    /** This history, followed by a stretch that only a lost manifest has. A read of that stretch fails unless the manifest is back. */
+    public LossHistory followedByGap(
+            FileRef manifest,
+            long firstIteration,
+            long lastIteration,
+            Store store,
+            Lease lease,
+            CopyPlacement placement) {
+        List<Segment> sealed = new ArrayList<>(segments);
+        if (!recent.isEmpty()) {
+            sealed.add(write(recent, store, lease, placement));
+        }
+        sealed.add(new Segment(manifest, firstIteration, lastIteration, true));
+        return new LossHistory(sealed, List.of());
     }
 
     public LossHistory append(List<IterationLoss> losses, Store store, Lease lease, CopyPlacement placement) {
@@ -130,14 +129,26 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
         } catch (UnreadableFileException | ModelException _) {
             // Merging is only tidiness, and must not hold up a commit.
         }
+        sealed.add(write(loose, store, lease, placement));
+        return new LossHistory(sealed, List.of());
+    }
+
+    private List<IterationLoss> between(long first, long last, Store store) {
+        Stream<IterationLoss> sealed = segments.stream()
+                .filter(segment -> segment.lastIteration() >= first && segment.firstIteration() <= last)
+                .flatMap(segment -> segment.read(store).stream());
+        return Stream.concat(sealed, recent.stream())
+                .filter(loss -> loss.iteration() >= first && loss.iteration() <= last)
+                .toList();
+    }
+
+    private static Segment write(List<IterationLoss> loose, Store store, Lease lease, CopyPlacement placement) {
         ByteBuffer bytes = ByteBuffer.allocate(loose.size() * LOSS_BYTES);
         loose.forEach(loss -> bytes.putLong(loss.iteration())
                 .putFloat(loss.value())
                 .putFloat(loss.seconds())
                 .putFloat(loss.heldOut().orElse(NOT_SCORED)));
         FileRef file = store.write(lease, placement, bytes.flip()).ref();
-        sealed.add(
-                new Segment(file, loose.getFirst().iteration(), loose.getLast().iteration()));
-        return new LossHistory(sealed, List.of());
+        return new Segment(file, loose.getFirst().iteration(), loose.getLast().iteration());
     }
 }

@@ -45,8 +45,11 @@ public record VersionManifest(
     }
 
     public static VersionManifest read(Store store, FileRef manifest) {
-        VersionManifest versionManifest =
-                Json.unpack(store.readManifest(manifest).payload(), VersionManifest.class);
+        return parse(store.readManifest(manifest));
+    }
+
+    public static VersionManifest parse(Manifest manifest) {
+        VersionManifest versionManifest = Json.unpack(manifest.payload(), VersionManifest.class);
         UnknownFormat.check(
                 "This version of the model",
                 versionManifest.format,

@@ -13,6 +13,8 @@ import java.util.Optional;
 
 /** Where a model's versions, and the recipes that made them, are in the catalog. */
 public final class Versions {
+    public static final String PREFIX = "version/";
+
     /** Keeps a version from being dropped. It is void once the lease has ended. */
     private record Hold(long version, String lease) {}
 
@@ -128,7 +130,7 @@ public final class Versions {
     }
 
     private static String prefix(Model model) {
-        return "version/" + model.id() + "/";
+        return PREFIX + model.id() + "/";
     }
 
     static String recipeKey(Model model, TrainingRecipe recipe) {

@@ -3,13 +3,18 @@ package dev.weft.acceptance.models;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.base.DurableFiles;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -94,10 +99,21 @@ final class LostDisksTest {
                 .hasMessageContaining("The losses of iterations 1 to 203 are lost");
         assertThat(sql.longValue("SELECT count(loss) FROM forgetful.history WHERE iteration > 203"))
                 .isEqualTo(397);
-        Await.until(
-                "no version that is kept needs the lost file",
-                () -> sql.longValue("SELECT min(version) FROM forgetful.versions") > 203);
+        assertThat(cluster.weft("backup", backup.toString()).orThrow().err())
+                .contains("leaves out the losses of iterations 1 to 203 of model 'forgetful'");
+
+        awaitSafe("forgetful");
         cluster.weft("backup", backup.toString()).orThrow();
+        try (LocalCluster alone = LocalCluster.of(1).threads(1).start();
+                Sql restored = alone.connect()) {
+            alone.weft("restore", backup.toString()).orThrow();
+            assertThatThrownBy(() -> restored.rows("SELECT * FROM forgetful.history"))
+                    .hasMessageContaining("The losses of iterations 1 to 203 are lost");
+            assertThat(restored.longValue("SELECT count(loss) FROM forgetful.history WHERE iteration > 203"))
+                    .isEqualTo(397);
+            assertThat(restored.column("SELECT DISTINCT min_copies FROM forgetful.versions"))
+                    .containsExactly(1L);
+        }
     }
 
     /** By default the version that names the lost file stays for seven more jobs, and with a tag it stays for good. */
@@ -113,13 +129,65 @@ final class LostDisksTest {
 
         sql.execute("TRAIN MODEL audited TO VERSION 220");
 
-        Await.until(
-                "the tagged version has let go of the lost file",
-                () -> cluster.node(0).log().contains("Version 211 of model 'audited' no longer needs"));
         cluster.weft("backup", backup.toString()).orThrow();
         assertThat(sql.value(weights)).isEqualTo(before);
         for (String file : files("audited", "version = 211")) {
             assertThat(Copies.of(cluster, file)).hasSize(3);
+        }
+    }
+
+    @Test
+    void aPartOfTheHistoryThatWasMislaidIsBackWithItsCopies() throws IOException {
+        create("patient", ", keep_jobs = 0");
+        sql.execute("TRAIN MODEL patient TO VERSION 223 WITH (commit_every = 1000)");
+        awaitSafe("patient");
+        Map<Path, byte[]> mislaid = loseHistory(223);
+
+        sql.execute("ALTER MODEL patient RESTORE VERSION 223");
+        sql.execute("TRAIN MODEL patient TO VERSION 230 WITH (commit_every = 1)");
+        awaitSafe("patient");
+        putBack(mislaid);
+
+        assertThat(sql.longValue("SELECT count(loss) FROM patient.history")).isEqualTo(229);
+    }
+
+    /** The cluster is one of its own, since a gateway that has read a manifest keeps it in memory. */
+    @Test
+    void aRestorePastALostVersionNamesTheGapInTheHistory() throws IOException {
+        try (LocalCluster pair = LocalCluster.of(2).threads(1).start()) {
+            Map<Path, byte[]> mislaid = new HashMap<>();
+            List<Path> before;
+            try (Sql client = pair.connect()) {
+                client.execute(
+                        "CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8]) AS SELECT n * 0.1e0 x, n % 2 odd FROM UNNEST(sequence(1, 100)) t(n)");
+                client.execute("TRAIN MODEL m TO VERSION 5 WITH (commit_every = 5)");
+                before = copiesIn(pair);
+                client.execute("TRAIN MODEL m TO VERSION 10 WITH (commit_every = 5)");
+            }
+            pair.killAll();
+            for (Path copy : copiesIn(pair)) {
+                if (!before.contains(copy)) {
+                    mislaid.put(copy, Files.readAllBytes(copy));
+                    Files.delete(copy);
+                }
+            }
+            pair.startAll();
+            pair.awaitHealthy();
+
+            try (Sql client = pair.connect()) {
+                client.execute("ALTER MODEL m RESTORE VERSION 5");
+                assertThatThrownBy(() -> client.rows("SELECT count(*) FROM m.history"))
+                        .hasMessageContaining("The losses of iterations 6 to 10 are lost");
+                assertThat(client.longValue("SELECT count(*) FROM m.history WHERE iteration NOT BETWEEN 6 AND 10"))
+                        .isEqualTo(5);
+                Await.until(
+                        "weft status counts the lost manifest",
+                        () -> pair.weft("status").out().contains("Lost files: "));
+                assertThat(pair.weft("status").exitCode()).isEqualTo(1);
+
+                putBack(mislaid);
+                assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(10);
+            }
         }
     }
 
@@ -181,17 +249,36 @@ final class LostDisksTest {
                 .formatted(model, moreOptions));
     }
 
-    /** Deletes every copy of the segment of history that has so many losses. */
-    private static void loseHistory(int losses) throws IOException {
+    private static List<Path> copiesIn(LocalCluster some) throws IOException {
+        List<Path> copies = new ArrayList<>();
+        for (LocalNode node : some.nodes()) {
+            try (Stream<Path> paths = Files.list(node.dir().resolve("store"))) {
+                copies.addAll(paths.toList());
+            }
+        }
+        return copies;
+    }
+
+    private static void putBack(Map<Path, byte[]> copies) throws IOException {
+        for (var copy : copies.entrySet()) {
+            DurableFiles.replace(copy.getKey(), copy.getValue());
+        }
+    }
+
+    /** Deletes every copy of the segment of history that has so many losses, and returns what they held. */
+    private static Map<Path, byte[]> loseHistory(int losses) throws IOException {
         // A segment has 20 bytes for each loss, and the fifth part of a file's name is its size.
         try (Stream<Path> paths = Files.list(cluster.node(0).dir().resolve("store"))) {
             String segment = paths.map(path -> path.getFileName().toString())
                     .filter(name -> name.matches("f(-\\w+){3}-" + Long.toString(losses * 20L, 36) + "-\\w+"))
                     .findFirst()
                     .orElseThrow();
+            Map<Path, byte[]> copies = new HashMap<>();
             for (Path copy : Copies.of(cluster, segment)) {
+                copies.put(copy, Files.readAllBytes(copy));
                 Files.delete(copy);
             }
+            return copies;
         }
     }
 

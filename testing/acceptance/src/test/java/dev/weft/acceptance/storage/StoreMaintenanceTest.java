@@ -1,17 +1,21 @@
 package dev.weft.acceptance.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.ResultSet;
@@ -19,6 +23,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +103,47 @@ final class StoreMaintenanceTest {
             callBackups("DELETE", "/" + backup);
         }
         disks.awaitCopies(needed, 0);
+    }
+
+    @Test
+    void aDroppedModelsInputsAreNotCollectedUnderAReader() throws IOException, SQLException {
+        sql.execute(
+                "CREATE MODEL upkeep_model WITH (label = 'y', hidden = ARRAY[2]) AS SELECT n * 0.5e0 upkeep_input, n % 2 y FROM UNNEST(sequence(1, 100)) t(n)");
+        List<String> encoding = filesThatMention("upkeep_input");
+        assertThat(encoding).isNotEmpty();
+        try (Sql reader = cluster.connect(1);
+                Statement statement = reader.connection().createStatement();
+                ResultSet rows = statement.executeQuery("SELECT position * a + b FROM upkeep_model.inputs,"
+                        + " UNNEST(sequence(1, 10000)) x(a), UNNEST(sequence(1, 10000)) y(b)")) {
+            assertThat(rows.next()).isTrue();
+            sql.execute("DROP MODEL upkeep_model");
+            List<String> later = createTable("upkeep_after_model");
+            sql.execute("DROP TABLE upkeep_after_model");
+            disks.awaitCopies(later, 0);
+
+            assertThat(encoding).allMatch(file -> disks.holders(file).size() == Disks.COPIES);
+        }
+        disks.awaitCopies(encoding, 0);
+    }
+
+    private List<String> filesThatMention(String word) throws IOException {
+        Set<String> found = new TreeSet<>();
+        for (LocalNode node : cluster.nodes()) {
+            try (DirectoryStream<Path> copies =
+                    Files.newDirectoryStream(node.dir().resolve("store"), "f-*")) {
+                for (Path copy : copies) {
+                    try {
+                        if (Files.size(copy) < 10_000
+                                && Files.readString(copy, ISO_8859_1).contains(word)) {
+                            found.add(copy.getFileName().toString());
+                        }
+                    } catch (NoSuchFileException _) {
+                        // Another test's file has just been collected.
+                    }
+                }
+            }
+        }
+        return List.copyOf(found);
     }
 
     /** As {@code weft backup} begins and ends, but with no hurry in between. */

@@ -73,9 +73,7 @@ final class VersionCommitter {
                 .flatMap(Version::heldOut);
         this.history = resumePoint
                 .from()
-                .map(version -> VersionManifest.read(store, version.manifest())
-                        .history()
-                        .markingLost(store))
+                .map(version -> VersionManifest.read(store, version.manifest()).history())
                 .orElse(LossHistory.EMPTY);
     }
 

@@ -6,9 +6,9 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
-import dev.weft.store.UnreadableFileException;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -42,7 +42,7 @@ record SharedContent(Store store) {
         StoredFile manifest = store.writeManifest(
                 lease,
                 MANIFEST,
-                content.withHistory(latestHistory(snapshot, model)).toManifest());
+                content.withHistory(latestHistory(snapshot, model, lease)).toManifest());
         int copies =
                 Math.min(original.minCopies(), Set.copyOf(manifest.machines()).size());
         return original.copiedAs(number, job, model.name()).withFiles(manifest.ref(), copies);
@@ -70,16 +70,22 @@ record SharedContent(Store store) {
 
     /**
      * The latest history that can be read. Restoring is also the way out when the latest versions are lost, and their
-     * histories with them.
+     * histories with them. Their iterations then become a gap, at which a reader gets an error.
      */
-    private LossHistory latestHistory(Snapshot snapshot, Model model) {
-        for (Version version : Versions.all(snapshot, model).reversed()) {
+    private LossHistory latestHistory(Snapshot snapshot, Model model, Lease lease) {
+        List<Version> versions = Versions.all(snapshot, model);
+        Version latest = versions.getLast();
+        long lastIteration = latest.number() - (latest.origin().isPresent() ? 1 : 0);
+        for (Version version : versions.reversed()) {
             try {
-                return VersionManifest.read(store, version.manifest()).history().markingLost(store);
-            } catch (UnreadableFileException e) {
-                if (!e.lost()) {
-                    throw e;
-                }
+                LossHistory history =
+                        VersionManifest.read(store, version.manifest()).history();
+                return version.number() >= lastIteration
+                        ? history
+                        : history.followedByGap(
+                                latest.manifest(), version.number() + 1, lastIteration, store, lease, MANIFEST);
+            } catch (LostFileException _) {
+                // An older version has the history up to there.
             }
         }
         throw new IllegalStateException("the version to restore has a manifest");

@@ -14,8 +14,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
     private final BackgroundLoop janitor;
 
     public BackupExtension(ClusterNode cluster, Store store, Access access) {
-        services = List.of(
-                new Backups(cluster.clusterId(), store, access), new Restores(cluster.catalog(), store, access));
+        services = List.of(new Backups(cluster.clusterId(), store, access), new Restores(cluster, store, access));
         janitor = BackgroundLoop.start(
                 "backup-janitor",
                 () -> OpenTransfers.IDLE_MAX.dividedBy(4),

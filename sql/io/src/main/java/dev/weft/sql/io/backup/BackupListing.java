@@ -1,11 +1,15 @@
 package dev.weft.sql.io.backup;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.store.FileRef;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Models;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +66,31 @@ public record BackupListing(
                 takenAt,
                 records.stream().map(fileRefRewriter::of).toList(),
                 copies);
+    }
+
+    /** The same records for a cluster in which some files got only so many copies, which its versions must then say. */
+    BackupListing onAtMost(int machines) {
+        return new BackupListing(
+                cluster,
+                revision,
+                takenAt,
+                records.stream().map(record -> onAtMost(machines, record)).toList(),
+                copies);
+    }
+
+    private static Put onAtMost(int machines, Put record) {
+        if (!record.key().startsWith(Versions.PREFIX)) {
+            return record;
+        }
+        Version version = Json.read(record.json(), Version.class);
+        int copies = Math.min(Math.max(version.minCopies(), Jobs.MACHINES_PER_BLOCK_MIN), machines);
+        return copies == version.minCopies()
+                ? record
+                : new Put(record.key(), Json.write(version.withFiles(version.manifest(), copies)), record.roots());
+    }
+
+    boolean hasVersions() {
+        return count(Versions.PREFIX) > 0;
     }
 
     public BackupListing without(String key) {

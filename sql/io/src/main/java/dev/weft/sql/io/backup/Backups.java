@@ -8,7 +8,7 @@ import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 
-/** Hands out one pinned snapshot: its {@code listing}, the old versions that are {@code lost}, a {@code manifest?ref=} and a {@code piece?ref=&position=}. */
+/** Hands out one pinned snapshot: its {@code listing}, the old versions that are {@code lost}, the {@code lost-losses}, a {@code manifest?ref=} and a {@code piece?ref=&position=}. */
 final class Backups extends OpenTransfers<PinnedSnapshot> {
     private static final Logger LOG = Logger.get(Backups.class);
     private static final int PIECE_BYTES = 4 << 20;
@@ -40,6 +40,7 @@ final class Backups extends OpenTransfers<PinnedSnapshot> {
         return switch (step) {
             case "listing" -> json(BackupListing.of(cluster, pin.snapshot(), Instant.now()));
             case "lost" -> json(LostVersion.all(pin.snapshot(), store));
+            case "lost-losses" -> json(LostLosses.all(pin.snapshot(), store));
             case "manifest" -> json(store.readManifest(fileOf(request)));
             case "piece" ->
                 piece(fileOf(request), Long.parseLong(request.parameters().get("position")));

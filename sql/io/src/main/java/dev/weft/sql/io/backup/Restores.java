@@ -1,8 +1,10 @@
 package dev.weft.sql.io.backup;
 
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -11,23 +13,42 @@ import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Takes a backup in, under one lease: each {@code file?copies=} and {@code manifest?copies=}, which get new references,
  * and last the {@code listing} that names them.
  */
-final class Restores extends OpenTransfers<OpenLease> {
+final class Restores extends OpenTransfers<Restores.Restore> {
+    /** @param fewestCopies of any file that got fewer than it should have, for want of machines */
+    record Restore(OpenLease open, AtomicInteger fewestCopies) implements AutoCloseable {
+        FileRef noted(StoredFile file, CopyPlacement placement) {
+            if (file.machines().size() < placement.copies()) {
+                fewestCopies.accumulateAndGet(file.machines().size(), Math::min);
+            }
+            return file.ref();
+        }
+
+        @Override
+        public void close() {
+            open.close();
+        }
+    }
+
     private static final Logger LOG = Logger.get(Restores.class);
 
     private final Catalog catalog;
+    private final Membership membership;
     private final Store store;
 
-    Restores(Catalog catalog, Store store, Access access) {
+    Restores(ClusterNode cluster, Store store, Access access) {
         super(access);
-        this.catalog = catalog;
+        this.catalog = cluster.catalog();
+        this.membership = cluster.membership();
         this.store = store;
     }
 
@@ -37,19 +58,26 @@ final class Restores extends OpenTransfers<OpenLease> {
     }
 
     @Override
-    OpenLease begin(Request request) {
+    Restore begin(Request request) {
         RestoreRules.requireEmpty(Transaction.on(catalog.snapshot()));
-        return store.openLease("weft restore");
+        return new Restore(store.openLease("weft restore"), new AtomicInteger(Integer.MAX_VALUE));
     }
 
     @Override
-    Response step(OpenLease open, String step, Request request) throws IOException {
+    Response step(Restore restore, String step, Request request) throws IOException {
+        Lease lease = restore.open().lease();
         return switch (step) {
-            case "file" -> json(write(open.lease(), request));
+            case "file" -> json(restore.noted(write(lease, request), placementOf(request)));
             case "manifest" ->
-                json(store.writeManifest(open.lease(), placementOf(request), read(request, Manifest.class))
-                        .ref());
-            case "listing" -> json(install(open.lease(), read(request, BackupListing.class), request.user()));
+                json(restore.noted(
+                        store.writeManifest(lease, placementOf(request), read(request, Manifest.class)),
+                        placementOf(request)));
+            case "listing" ->
+                json(install(
+                        lease,
+                        read(request, BackupListing.class)
+                                .onAtMost(restore.fewestCopies().get()),
+                        request.user()));
             default -> throw new IllegalArgumentException("A restore has no step '%s'".formatted(step));
         };
     }
@@ -62,10 +90,10 @@ final class Restores extends OpenTransfers<OpenLease> {
         }
     }
 
-    private FileRef write(Lease lease, Request request) throws IOException {
+    private StoredFile write(Lease lease, Request request) throws IOException {
         try (FileWriter writer = store.create(lease, placementOf(request))) {
             request.body().transferTo(writer);
-            return writer.finish().ref();
+            return writer.finish();
         }
     }
 
@@ -76,6 +104,10 @@ final class Restores extends OpenTransfers<OpenLease> {
     }
 
     private String install(Lease lease, BackupListing listing, String user) {
+        if (listing.hasVersions()) {
+            // A version is committed only with a majority of all members, however it was made.
+            membership.probeMajority(catalog.snapshot());
+        }
         RestoreRules.install(catalog, lease, listing);
         LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());
         return listing.summary();

@@ -49,6 +49,9 @@ public final class ModelTables implements TableProvider {
     private static final String OPTIMIZER_STATE = "optimizer_state";
     private static final List<String> OF_EVERY_MODEL = List.of("versions", "history", "inputs", "input_columns");
 
+    /** The tables that read a file which the model's own record keeps alive. */
+    private static final List<String> OF_THE_ENCODING = List.of("inputs", "input_columns");
+
     private static final List<ColumnMetadata> VERSIONS = List.of(
             new ColumnMetadata("version", BIGINT),
             new ColumnMetadata("committed_at", TIMESTAMP_TZ_MILLIS),
@@ -176,6 +179,9 @@ public final class ModelTables implements TableProvider {
             throw UserErrors.forClient(e);
         }
         version.ifPresent(found -> scope.noteRead(Versions.key(model, found.number())));
+        if (OF_THE_ENCODING.contains(name.getTableName())) {
+            scope.noteRead(Models.key(model.name()));
+        }
         long number = version.map(Version::number).orElse(-1L);
         return Optional.of(
                 switch (name.getTableName()) {

@@ -17,6 +17,7 @@ import dev.weft.sql.spi.table.SystemTables;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.ArrayType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +26,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** {@code system.nodes}: the members, with this gateway's view of their health. */
+/** {@code system.nodes}: the members, with this gateway's view of their health; and {@code system.copy_groups}: the state of the files that they share. */
 record NodesTable(Membership membership, Store store, Predicate<String> isServing) implements SystemTables {
     private static final List<ColumnMetadata> COLUMNS = List.of(
             new ColumnMetadata("node_id", VARCHAR),
@@ -46,6 +47,15 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("missing_copies", BIGINT),
             new ColumnMetadata("trouble", VARCHAR));
 
+    private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
+            new ColumnMetadata("group_id", BIGINT),
+            new ColumnMetadata("node_ids", new ArrayType(VARCHAR)),
+            new ColumnMetadata("files", BIGINT),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("missing_copies", BIGINT),
+            new ColumnMetadata("lost_files", BIGINT),
+            new ColumnMetadata("waits_for", VARCHAR));
+
     @Override
     public String name() {
         return "nodes";
@@ -53,7 +63,24 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
 
     @Override
     public Map<String, Function<StatementScope, ProvidedTable>> byName() {
-        return Map.of("nodes", scope -> new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)));
+        return Map.of(
+                "nodes",
+                scope -> new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)),
+                "copy_groups",
+                _ -> new ProvidedTable.Computed(GROUP_COLUMNS, _ -> groupRows()));
+    }
+
+    private List<List<Object>> groupRows() {
+        return status().groups().stream()
+                .map(group -> Arrays.<Object>asList(
+                        (long) group.id(),
+                        group.members(),
+                        group.files(),
+                        group.bytes(),
+                        group.missingCopies(),
+                        group.lostFiles(),
+                        group.waitsFor().orElse(null)))
+                .toList();
     }
 
     private List<List<Object>> rows(StatementScope scope) {

@@ -1,0 +1,155 @@
+package dev.weft.store.maintenance;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.StoreStatus;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.CopyGroup.Holder;
+import dev.weft.store.maintenance.SweepOrder.Holding;
+import dev.weft.store.maintenance.SweepOrder.Report;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Turns one round's findings into what an operator is told: what is missing, what is lost, and what repair waits for. */
+final class Stocktaking {
+    /** What a group that the catalog no longer has is taken to have had. */
+    private static final int COPIES_OF_UNKNOWN_GROUP = 2;
+
+    private final Snapshot snapshot;
+    private final CollectionHorizon horizon;
+    private final MaintenanceFindings findings;
+
+    /** On how many machines a file could be. Those that are draining count only to make up two. */
+    private final long machines;
+
+    Stocktaking(Snapshot snapshot, CollectionHorizon horizon, MaintenanceFindings findings) {
+        this.snapshot = snapshot;
+        this.horizon = horizon;
+        this.findings = findings;
+        this.machines = Math.max(machinesWith(Member::takesWork), Math.clamp(machinesWith(Member::computes), 1, 2));
+    }
+
+    StoreStatus status(List<CopyGroup> groups) {
+        Stream<CopyGroup> unknown = findings.live().groups().stream()
+                .filter(id -> CopyGroup.in(snapshot, id).isEmpty())
+                .map(id -> new CopyGroup(id, COPIES_OF_UNKNOWN_GROUP, List.of()));
+        List<StoreStatus.Group> summaries =
+                Stream.concat(groups.stream(), unknown).map(this::summarize).toList();
+        return new StoreStatus(
+                summaries.stream().mapToLong(StoreStatus.Group::files).sum(),
+                summaries.stream().mapToLong(StoreStatus.Group::bytes).sum(),
+                summaries.stream().mapToLong(StoreStatus.Group::missingCopies).sum(),
+                summaries.stream().mapToLong(StoreStatus.Group::lostFiles).sum(),
+                summaries,
+                findings.reports().entrySet().stream()
+                        .map(report -> summarize(report.getKey(), report.getValue()))
+                        .toList());
+    }
+
+    private StoreStatus.Group summarize(CopyGroup group) {
+        long files = findings.live().files(group.id()).size();
+        List<Holder> staying = group.staying().filter(this::isMember).toList();
+        long vacancies = Math.max(
+                0,
+                Math.min(group.copies(), machines)
+                        - staying.stream().map(Holder::machine).distinct().count());
+        long missing = staying.stream()
+                .map(holder -> findings.reports().get(holder.node()))
+                .mapToLong(
+                        report -> report == null ? files : report.of(group.id()).missing())
+                .sum();
+        long lost = isOrphan(group)
+                ? files
+                : findings.holdings(group).mapToLong(Holding::lost).max().orElse(0);
+        return new StoreStatus.Group(
+                group.id(),
+                group.copies(),
+                group.nodes(),
+                group.holders().stream()
+                        .filter(Holder::joining)
+                        .map(Holder::node)
+                        .toList(),
+                files,
+                findings.live().bytes(group.id()),
+                missing + vacancies * files,
+                lost,
+                obstacle(group, vacancies * files > 0));
+    }
+
+    /** What keeps the group's repair or move from ending by itself, if anything does. */
+    private Optional<String> obstacle(CopyGroup group, boolean shortOfHolders) {
+        return anyLost(group)
+                .map(file -> "a disk with the lost file %s, or the drop of what needs that file".formatted(file))
+                .or(() -> naming(
+                        "another machine that can take the copies of %s",
+                        group.staying().filter(this::isDraining)))
+                .or(() -> naming(
+                        "the disk of %s, which is full or failing",
+                        group.staying().filter(holder -> findings.cannotCatchUp(holder.node(), group))))
+                .or(() -> naming(
+                        "an answer from %s",
+                        group.staying()
+                                .filter(holder ->
+                                        isMember(holder) && !findings.reports().containsKey(holder.node()))))
+                .or(() -> group.moving() ? awaitedReports(group) : Optional.empty())
+                .or(() -> Optional.of("another machine that is up and has room").filter(_ -> shortOfHolders));
+    }
+
+    private Optional<String> awaitedReports(CopyGroup group) {
+        String otherwise = findings.live()
+                .anyManifestOutOfReach()
+                .map(manifest -> "a copy of file " + manifest)
+                .orElse(
+                        findings.live().uncertainUpTo() > 0
+                                ? "the drop of what needs a lost file"
+                                : "the end of the writes under way");
+        return naming(
+                "an answer from %s, or " + otherwise,
+                findings.awaitedReporters(group, horizon, group.revisionIn(snapshot)).stream());
+    }
+
+    private Optional<FileRef> anyLost(CopyGroup group) {
+        return isOrphan(group)
+                ? findings.live().files(group.id()).stream().findFirst()
+                : findings.holdings(group)
+                        .flatMap(holding -> holding.anyLost().stream())
+                        .findFirst();
+    }
+
+    /** Whether every holder has been drained or replaced. */
+    private boolean isOrphan(CopyGroup group) {
+        return group.holders().stream().noneMatch(this::isMember);
+    }
+
+    private boolean isMember(Holder holder) {
+        return findings.members().containsKey(holder.node());
+    }
+
+    private boolean isDraining(Holder holder) {
+        return isMember(holder) && !findings.members().get(holder.node()).takesWork();
+    }
+
+    private long machinesWith(Predicate<Member> wanted) {
+        return findings.members().values().stream()
+                .filter(wanted)
+                .map(Member::machine)
+                .distinct()
+                .count();
+    }
+
+    private static Optional<String> naming(String format, Stream<Holder> holders) {
+        String machines = holders.map(Holder::machine).distinct().sorted().collect(joining(", "));
+        return machines.isEmpty() ? Optional.empty() : Optional.of(format.formatted(machines));
+    }
+
+    private static StoreStatus.Node summarize(String node, Report report) {
+        long missing =
+                report.groups().values().stream().mapToLong(Holding::missing).sum();
+        return new StoreStatus.Node(node, report.files(), report.bytes(), report.freeBytes(), missing);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.weft.store.node;
+
+import dev.weft.store.disk.Disk;
+import java.io.IOException;
+import java.util.List;
+
+/** A real disk that can be told to be full, or to fail its reads or its writes. */
+final class FaultyDisk implements Disk {
+    volatile boolean full;
+    volatile boolean failsReads;
+    volatile boolean failsWrites;
+
+    private final Disk real;
+
+    FaultyDisk(Disk real) {
+        this.real = real;
+    }
+
+    @Override
+    public Output create(String name) throws IOException {
+        failIf(failsWrites);
+        return real.create(name);
+    }
+
+    @Override
+    public Input open(String name) throws IOException {
+        failIf(failsReads);
+        return real.open(name);
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        real.rename(from, to);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        real.delete(name);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        return real.list();
+    }
+
+    @Override
+    public void syncNames() throws IOException {
+        real.syncNames();
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return full ? 0 : real.freeBytes();
+    }
+
+    private static void failIf(boolean fails) throws IOException {
+        if (fails) {
+            throw new IOException("Input/output error");
+        }
+    }
+}
