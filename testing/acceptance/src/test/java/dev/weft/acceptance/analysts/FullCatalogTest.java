@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -83,14 +84,34 @@ final class FullCatalogTest {
 
         assertThatThrownBy(() -> IntStream.range(0, 100).forEach(number -> {
                     eve.execute("CREATE MODEL m%d CLONE m".formatted(number));
-                    eve.execute("ALTER MODEL m%d SET SCHEDULE '0 0 1 1 *%s' FOR 1 ITERATIONS"
+                    sendLong("ALTER MODEL m%d SET SCHEDULE '0 0 1 1 *%s' FOR 1 ITERATIONS"
                             .formatted(number, " ".repeat(300_000)));
                 }))
                 .hasMessageContaining(REFUSAL);
     }
 
+    /** A gateway takes only so many long statements of one user at a time. */
+    private static void sendLong(String statement) {
+        Optional<Sql.Failure> failure = Await.value(
+                "the gateway takes a long statement",
+                () -> failureOf(statement),
+                outcome -> outcome.filter(e -> e.getMessage().contains("Too many long statements")).isEmpty());
+        if (failure.isPresent()) {
+            throw failure.get();
+        }
+    }
+
+    private static Optional<Sql.Failure> failureOf(String statement) {
+        try {
+            eve.execute(statement);
+            return Optional.empty();
+        } catch (Sql.Failure e) {
+            return Optional.of(e);
+        }
+    }
+
     private static void create(String model, String option, int padding) {
-        eve.execute("""
+        sendLong("""
                 CREATE MODEL %s WITH (label = 'y', hidden = ARRAY[2], %s)
                 AS SELECT /* %s */ * FROM (VALUES (1e0, true), (2e0, false)) t(x, y)""".formatted(model, option, "x".repeat(padding)));
     }
