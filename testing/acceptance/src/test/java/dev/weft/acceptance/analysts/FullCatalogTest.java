@@ -94,8 +94,10 @@ final class FullCatalogTest {
     private static void sendLong(String statement) {
         Optional<Sql.Failure> failure = Await.value(
                 "the gateway takes a long statement",
+                Await.PATIENCE,
                 () -> failureOf(statement),
-                outcome -> outcome.filter(e -> e.getMessage().contains("Too many long statements")).isEmpty());
+                outcome -> outcome.filter(e -> e.getMessage().contains("Too many long statements"))
+                        .isEmpty());
         if (failure.isPresent()) {
             throw failure.get();
         }
