@@ -1,5 +1,9 @@
 package dev.weft.server.load;
 
+import com.google.common.collect.Sets;
+import dev.weft.sql.io.load.text.FolderColumns;
+import dev.weft.sql.io.load.FolderNames;
+import dev.weft.sql.io.load.TableFormats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Streams;
@@ -44,7 +48,7 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
             for (Path path : expand(argument)) {
                 List<Path> folders = foldersAbove(path);
                 for (Path folder : folders) {
-                    if (checked.add(folder) && holdsTableFormat(folder)) {
+                    if (checked.add(folder) && TableFormats.isTable(folder)) {
                         throw new CommandException(
                                 path + " belongs to the Iceberg, Delta or Hudi table " + folder
                                         + ", whose files may hold deleted rows; attach an Iceberg table with CREATE CATALOG, or export the table first");
@@ -61,6 +65,11 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
             }
         }
         return files;
+    }
+
+    /** @param own the columns that every row of the file has itself */
+    FolderColumns folderColumns(List<String> own) {
+        return new FolderColumns(List.copyOf(partition.keySet()), Set.copyOf(Sets.filter(partition.keySet(), own::contains)));
     }
 
     private static List<Path> expand(Path argument) throws IOException {
@@ -98,33 +107,19 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
         for (Path folder : folders) {
             String[] parts = folder.getFileName().toString().split("=", 2);
             if (parts.length == 2 && !parts[0].isEmpty()) {
-                String key = unescaped(parts[0]).toLowerCase(Locale.ROOT);
+                String key = unescaped(parts[0], folder).toLowerCase(Locale.ROOT);
                 if (columns.containsKey(key)) {
                     throw new CommandException("two folders in " + folder + " name the column " + key);
                 }
-                columns.put(key, parts[1].equals(NULL_PARTITION) ? null : unescaped(parts[1]));
+                columns.put(key, parts[1].equals(NULL_PARTITION) ? null : unescaped(parts[1], folder));
             }
         }
         return columns;
     }
 
-    /**
-     * Decodes a folder's name, in which writers escape some bytes as in %2F. Unlike in a URL, a plus sign and a lone
-     * percent sign stand for themselves.
-     */
-    private static String unescaped(String text) {
-        return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
-    }
-
-    private static boolean holdsTableFormat(Path folder) throws IOException {
-        if (Files.isDirectory(folder.resolve("_delta_log")) || Files.isDirectory(folder.resolve(".hoodie"))) {
-            return true;
-        }
-        if (!Files.isDirectory(folder.resolve("metadata")) || !Files.isReadable(folder.resolve("metadata"))) {
-            return false;
-        }
-        try (DirectoryStream<Path> found = Files.newDirectoryStream(folder.resolve("metadata"), "*.metadata.json*")) {
-            return found.iterator().hasNext();
-        }
+    private static String unescaped(String text, Path folder) {
+        return FolderNames.unescaped(text)
+                .orElseThrow(() -> new CommandException(
+                        "the escapes in the name of " + folder + " are not UTF-8; rename it, or add --no-partitions"));
     }
 }

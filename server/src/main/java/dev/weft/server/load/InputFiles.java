@@ -11,10 +11,10 @@ sealed interface InputFiles permits TextFiles, ParquetFiles {
     /**
      * How to select the uploaded rows.
      *
-     * @param values an expression for each column
+     * @param from a relation with exactly these columns
      * @param notes what the user should be told after the load
      */
-    record Rows(SequencedMap<String, String> values, String from, List<String> notes) {}
+    record Rows(List<String> columns, String from, List<String> notes) {}
 
     /** The columns' names, in lower case. JSON has none until all of it has been read. */
     List<String> columns();

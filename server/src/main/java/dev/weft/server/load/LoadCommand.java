@@ -82,7 +82,7 @@ public final class LoadCommand implements Callable<Integer> {
             upload.finish();
             InputFiles.Rows rows = source.rows(target, upload, statements);
             committing = true;
-            long count = statements.update("writing the table", target.statement(rows, files));
+            long count = statements.update("writing the table", target.statement(rows));
             List<String> report = new ArrayList<>();
             report.add(String.format(
                     Locale.ROOT,
@@ -129,11 +129,11 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         if (parquet) {
-            return new ParquetFiles(files);
+            return new ParquetFiles(files, text.dateOrder);
         }
         var first = TextInput.open(files.getFirst(), text.encoding);
         return files.size() == 1 && first.isParquet()
-                ? new ParquetFiles(List.of(first.saved()))
+                ? new ParquetFiles(List.of(first.saved()), text.dateOrder)
                 : new TextFiles(files, first, text);
     }
 

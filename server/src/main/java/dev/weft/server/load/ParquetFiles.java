@@ -1,5 +1,9 @@
 package dev.weft.server.load;
 
+import static dev.weft.server.cli.Quoting.identifier;
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.FolderColumns;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
@@ -25,12 +29,14 @@ final class ParquetFiles implements InputFiles {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
     private final List<InputFile> files;
-    private final List<ColumnMetadata> schema;
     private final List<String> columns;
+    private final DateOrder order;
 
-    ParquetFiles(List<InputFile> files) {
+    /** @param order how to read a date that a folder names */
+    ParquetFiles(List<InputFile> files, DateOrder order) {
+        this.order = order;
         this.files = files;
-        schema = schema(files.getFirst());
+        List<ColumnMetadata> schema = schema(files.getFirst());
         for (InputFile file : files) {
             if (!schema(file).equals(schema)) {
                 throw new CommandException(file.name() + " does not have the columns of "
@@ -73,18 +79,15 @@ final class ParquetFiles implements InputFiles {
 
     @Override
     public Rows rows(TargetTable target, UploadClient upload, StatementRunner statements) {
-        SequencedMap<String, String> values = new LinkedHashMap<>();
-        for (int index = 0; index < columns.size(); index++) {
-            String name = columns.get(index);
-            String type = schema.get(index).getType().getDisplayName();
-            values.put(name, Conversions.checked(name, type, target.types().getOrDefault(name, type)));
-        }
-        String aliases = Stream.concat(columns.stream(), Stream.of(Uploads.PARTITION_COLUMN))
-                .map(Quoting::identifier)
+        FolderColumns folders = files.getFirst().folderColumns(columns);
+        String fields = Stream.concat(
+                        columns.stream().map(name -> identifier(name) + " " + target.types().getOrDefault(name, "")),
+                        folders.names().stream().map(name -> identifier(name) + " " + target.folderType(name, files)))
                 .collect(joining(", "));
         return new Rows(
-                values,
-                "TABLE(weft.system.read_parquet_upload(%s)) AS upload (%s)".formatted(literal(upload.id()), aliases),
+                Stream.concat(columns.stream(), folders.names().stream()).toList(),
+                "TABLE(weft.system.read_parquet_upload(%s, %s, %s, DESCRIPTOR(%s)))"
+                        .formatted(literal(upload.id()), literal(Json.write(folders)), literal(order.name()), fields),
                 List.of());
     }
 

@@ -55,37 +55,21 @@ record TargetTable(String schema, String table, Map<String, String> types) {
     }
 
     /** The one statement that commits the whole load. */
-    String statement(InputFiles.Rows rows, List<InputFile> files) {
-        Map<String, String> values = new LinkedHashMap<>(rows.values());
-        int position = 1;
-        for (String key : files.getFirst().partition().keySet()) {
-            String text = identifier(Uploads.PARTITION_COLUMN) + "[" + position++ + "]";
-            if (!isNew()) {
-                values.merge(key, Conversions.fromText(text, types.get(key)), "coalesce(%s, %s)"::formatted);
-            } else {
-                values.putIfAbsent(key, Conversions.fromText(text, partitionType(key, files)));
-            }
-        }
-        String query = values.entrySet().stream()
-                .map(value -> value.getValue() + " AS " + identifier(value.getKey()))
-                .collect(joining(", ", "SELECT ", " FROM " + rows.from()));
+    String statement(InputFiles.Rows rows) {
         String name = identifier(schema) + "." + identifier(table);
+        String columns = rows.columns().stream().map(Quoting::identifier).collect(joining(", "));
         return isNew()
-                ? "CREATE TABLE " + name + " AS " + query
-                : "INSERT INTO %s (%s) %s"
-                        .formatted(
-                                name,
-                                values.keySet().stream()
-                                        .map(Quoting::identifier)
-                                        .collect(joining(", ")),
-                                query);
+                ? "CREATE TABLE %s AS SELECT * FROM %s".formatted(name, rows.from())
+                : "INSERT INTO %s (%s) SELECT * FROM %s".formatted(name, columns, rows.from());
     }
 
-    /**
-     * Guesses the type of a column that folders name. It chooses only types that a cast reads in the same way as a CSV
-     * field is read.
-     */
-    private static String partitionType(String key, List<InputFile> files) {
+    /** The type of a column that folders name. */
+    String folderType(String key, List<InputFile> files) {
+        return isNew() ? guessFolderType(key, files) : types.get(key);
+    }
+
+    /** It chooses only the plainest types, as an attached folder would. */
+    private static String guessFolderType(String key, List<InputFile> files) {
         List<String> values = files.stream()
                 .map(file -> file.partition().get(key))
                 .filter(Objects::nonNull)

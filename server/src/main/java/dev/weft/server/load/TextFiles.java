@@ -1,5 +1,7 @@
 package dev.weft.server.load;
 
+import java.util.stream.IntStream;
+import dev.weft.sql.io.load.text.FolderColumns;
 import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -104,14 +106,16 @@ final class TextFiles implements InputFiles {
             (dialect.isPresent() ? columns : target.types().keySet())
                     .forEach(name -> types.put(name, target.types().get(name)));
         }
+        folders().names().forEach(name -> types.computeIfAbsent(name, _ -> target.folderType(name, files)));
         if (options.badRowsMax > 0) {
             Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + ".bad-rows.jsonl"));
             setAsideBadRows(table(TextPass.Result.BAD_ROWS, upload, types), file, statements, notes);
         }
-        SequencedMap<String, String> values = new LinkedHashMap<>();
-        types.forEach((name, type) ->
-                values.put(name, isParsed(type) ? identifier(name) : Conversions.fromText(identifier(name), type)));
-        return new Rows(values, table(TextPass.Result.ROWS, upload, types), notes);
+        return new Rows(List.copyOf(types.keySet()), table(TextPass.Result.ROWS, upload, types), notes);
+    }
+
+    private FolderColumns folders() {
+        return first.file().folderColumns(columns);
     }
 
     private SequencedMap<String, String> guessTypes(UploadClient upload, StatementRunner statements, List<String> notes)
@@ -145,17 +149,24 @@ final class TextFiles implements InputFiles {
     private void setAsideBadRows(String from, Path file, StatementRunner statements, List<String> notes)
             throws IOException, SQLException {
         var count = new AtomicLong();
+        var lines = new AtomicLong();
         Path partial = file.resolveSibling(
                 file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         try (var out = new PrintWriter(Files.newBufferedWriter(partial))) {
             String query = "SELECT * FROM " + from + " ORDER BY file, line LIMIT " + (options.badRowsMax + 1);
             statements.query("looking for bad rows", query, row -> {
-                if (count.incrementAndGet() > options.badRowsMax) {
-                    throw new CommandException("more than " + options.badRowsMax
-                            + " rows are bad, so nothing was loaded. One is " + row.getString(3));
-                }
                 byte[] record = row.getBytes(4);
+                count.incrementAndGet();
+                // A record of several lines may be a row that was cut off inside its quotes, and the good rows that followed it.
+                long spanned = 1 + IntStream.range(0, record.length).filter(at -> record[at] == '\n').count();
+                if (lines.addAndGet(spanned) > options.badRowsMax) {
+                    throw new CommandException("more than %d rows are bad%s, so nothing was loaded. One is %s"
+                            .formatted(
+                                    options.badRowsMax,
+                                    lines.get() > count.get() ? ", counting each line of a bad record" : "",
+                                    row.getString(3)));
+                }
                 Map<String, Object> entry = new LinkedHashMap<>();
                 entry.put("file", row.getString(1));
                 entry.put("line", row.getLong(2));
@@ -171,27 +182,34 @@ final class TextFiles implements InputFiles {
         }
         if (count.get() > 0) {
             DurableFiles.sync(partial);
+            keepEarlier(file, notes);
             DurableFiles.rename(partial, file);
-            notes.add(String.format(Locale.ROOT, "Set aside %,d bad rows in %s.", count.get(), file));
+            String extent = lines.get() > count.get() ? String.format(Locale.ROOT, " (%,d lines)", lines.get()) : "";
+            notes.add(String.format(Locale.ROOT, "Set aside %,d bad rows%s in %s.", count.get(), extent, file));
+        }
+    }
+
+    /** The rows that an earlier load set aside may be nowhere else. */
+    private static void keepEarlier(Path file, List<String> notes) throws IOException {
+        if (Files.isRegularFile(file) && Files.size(file) > 0) {
+            Path kept = IntStream.iterate(1, number -> number + 1)
+                    .mapToObj(number -> file.resolveSibling(file.getFileName() + "." + number))
+                    .filter(name -> !Files.exists(name))
+                    .findFirst()
+                    .orElseThrow();
+            DurableFiles.rename(file, kept);
+            notes.add("The bad rows of an earlier load are now in " + kept + ".");
         }
     }
 
     private String table(TextPass.Result result, UploadClient upload, Map<String, String> types) {
-        Set<String> verbatim = types.keySet().stream()
-                .filter(name -> Conversions.isJson(types.get(name)))
-                .collect(toSet());
-        var pass = new TextPass(result, dialect, order, options.badRowsMax > 0, verbatim);
+        FolderColumns folders = result == TextPass.Result.GUESSES ? FolderColumns.NONE : folders();
+        var pass = new TextPass(result, dialect, order, options.badRowsMax > 0, folders);
         String fields = types.entrySet().stream()
-                .map(column -> identifier(column.getKey()) + " "
-                        + (isParsed(column.getValue()) ? column.getValue() : "varchar"))
+                .map(column -> identifier(column.getKey()) + " " + column.getValue())
                 .collect(joining(", ", ", DESCRIPTOR(", ")"));
         return "TABLE(weft.system.read_text_upload(%s, %s%s))"
                 .formatted(literal(upload.id()), literal(Json.write(pass)), types.isEmpty() ? "" : fields);
-    }
-
-    /** Whether the reader parses values of this type itself. Any other type is read as text, and converted in SQL. */
-    private static boolean isParsed(String type) {
-        return FieldParser.TYPE_NAMES.matcher(type).matches();
     }
 
     private static CsvDialect sniff(TextInput input, TextOptions options) {

@@ -1,5 +1,6 @@
 package dev.weft.server.load;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -111,12 +112,13 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
     }
 
     /**
-     * Whether the file is no text. A table in text has no zero byte, nor these other control characters in its first
+     * Whether the file is no text. A table in text has no zero byte outside quotes, nor these other control characters in its first
      * line.
      */
     private boolean isBinary() {
         String bytes = new String(start, ISO_8859_1);
-        return bytes.indexOf(0) >= 0
+        String[] aroundQuotes = bytes.split("\"");
+        return IntStream.range(0, aroundQuotes.length).anyMatch(part -> part % 2 == 0 && aroundQuotes[part].indexOf(0) >= 0)
                 || bytes.lines().limit(1).flatMapToInt(String::chars).anyMatch(c -> c > 1 && c < '\t');
     }
 

@@ -100,7 +100,7 @@ public enum OutputFormat {
             return "";
         }
         String text = value instanceof List<?> ? MAPPER.valueToTree(value).toString() : ClientValues.text(value);
-        boolean needsQuotes = text.isEmpty() || text.chars().anyMatch(c -> ",\"\r\n".indexOf(c) >= 0);
+        boolean needsQuotes = text.isEmpty() || text.chars().anyMatch(c -> ",\"\r\n\0".indexOf(c) >= 0);
         return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
     }
 

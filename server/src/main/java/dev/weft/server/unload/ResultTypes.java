@@ -1,5 +1,7 @@
 package dev.weft.server.unload;
 
+import io.trino.spi.type.VarcharType;
+import dev.weft.sql.io.load.text.FieldParser;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -52,12 +54,14 @@ final class ResultTypes {
     private static final Set<String> AS_TEXT = Set.of(
             "varchar",
             "char",
-            "json",
             "unknown",
             "ipaddress",
             "time with time zone",
             "interval day to second",
             "interval year to month");
+
+    /** Stands for the type JSON, whose class is not published. The server sends such a value as its text. */
+    static final Type JSON = VarcharType.createVarcharType(VarcharType.MAX_LENGTH);
 
     private ResultTypes() {}
 
@@ -70,13 +74,9 @@ final class ResultTypes {
                 .toList();
         return switch (name) {
             case "array" -> new ArrayType(of(arguments.getFirst()));
-            case "map" -> new MapType(of(arguments.getFirst()), of(arguments.getLast()), new TypeOperators());
-            case "row" ->
-                RowType.from(IntStream.range(0, arguments.size())
-                        .mapToObj(index -> RowType.field(
-                                arguments.get(index).at("/fieldName/name").asText("field" + (index + 1)),
-                                of(arguments.get(index).path("typeSignature"))))
-                        .toList());
+            case "json" -> JSON;
+            case "map" -> map(of(arguments.getFirst()), of(arguments.getLast()));
+            case "row" -> row(arguments);
             case "decimal" ->
                 DecimalType.createDecimalType(
                         arguments.getFirst().asInt(), arguments.getLast().asInt());
@@ -94,6 +94,27 @@ final class ResultTypes {
                 yield PLAIN.getOrDefault(name, VARCHAR);
             }
         };
+    }
+
+    /** The server sends a key as text, which for an array or a row does not tell one value from another. */
+    private static Type map(Type key, Type value) {
+        if (key instanceof ArrayType || key instanceof MapType || key instanceof RowType) {
+            throw new CommandException("a file cannot hold a map whose keys are of the type " + key.getBaseName()
+                    + "; convert it in a --query with map_entries");
+        }
+        return new MapType(key, value, new TypeOperators());
+    }
+
+    private static Type row(List<JsonNode> fields) {
+        RowType row = RowType.from(IntStream.range(0, fields.size())
+                .mapToObj(index -> RowType.field(
+                        fields.get(index).at("/fieldName/name").asText("field" + (index + 1)),
+                        of(fields.get(index).path("typeSignature"))))
+                .toList());
+        if (Set.copyOf(FieldParser.fieldNames(row)).size() < fields.size()) {
+            throw new CommandException("a file cannot hold a row with two fields of one name; cast it in a --query");
+        }
+        return row;
     }
 
     /**

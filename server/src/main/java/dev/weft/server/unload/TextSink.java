@@ -1,5 +1,7 @@
 package dev.weft.server.unload;
 
+import java.util.stream.IntStream;
+import dev.weft.server.cli.CommandException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -50,12 +52,12 @@ final class TextSink implements RowSink {
 
     @Override
     public void write(List<?> row) throws IOException {
-        Map<String, Object> values = fields(names, types, row);
         out.write(
                 csv
-                        ? OutputFormat.csvLine(
-                                values.values().stream().map(TextSink::csvText).toList())
-                        : Json.write(values));
+                        ? OutputFormat.csvLine(IntStream.range(0, types.size())
+                                .mapToObj(column -> csvText(types.get(column), row.get(column)))
+                                .toList())
+                        : Json.write(fields(names, types, row)));
         out.write('\n');
     }
 
@@ -64,7 +66,8 @@ final class TextSink implements RowSink {
         out.close();
     }
 
-    private static Object csvText(Object value) {
+    private static Object csvText(Type type, Object result) {
+        Object value = type.equals(ResultTypes.JSON) ? result : json(type, result);
         return switch (value) {
             case List<?> _, Map<?, ?> _ -> Json.write(value);
             case RawValue number -> number.rawValue();
@@ -91,7 +94,20 @@ final class TextSink implements RowSink {
                         .stream()
                                 .map(element -> json(array.getElementType(), element))
                                 .toList();
-            case MapType map -> Maps.transformValues((Map<?, ?>) value, element -> json(map.getValueType(), element));
+            case MapType map -> {
+                Map<Object, Object> entries = new LinkedHashMap<>();
+                ((Map<?, ?>) value)
+                        .forEach((key, element) ->
+                                entries.put(csvText(map.getKeyType(), key), json(map.getValueType(), element)));
+                yield entries;
+            }
+            case Type _ when type.equals(ResultTypes.JSON) -> {
+                if (value.equals("null")) {
+                    throw new CommandException("the JSON value null would be read back as NULL; unload to Parquet,"
+                            + " or convert it in a --query with nullif(column, JSON 'null')");
+                }
+                yield new RawValue((String) value);
+            }
             case RowType row ->
                 fields(
                         row.getFields().stream()

@@ -1,5 +1,6 @@
 package dev.weft.server.unload;
 
+import java.util.regex.Pattern;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.base.DurableFiles;
@@ -31,6 +32,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "unload", description = "Writes a table or a query's rows to a Parquet, CSV or JSON Lines file.")
 public final class UnloadCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
+
+    /** These names stand for a file that the caller has opened, and which must not be replaced. */
+    private static final Pattern OPEN_FILE = Pattern.compile("/dev/std(out|err)|/(dev|proc/\\w+)/fd/\\d+");
 
     enum Format {
         PARQUET,
@@ -65,21 +69,26 @@ public final class UnloadCommand implements Callable<Integer> {
             format = name.equals("-") ? Format.CSV : formatOf(name);
         }
         Path file = Path.of(name);
-        if (name.equals("-") || Files.exists(file) && !Files.isRegularFile(file)) {
-            var stream = name.equals("-") ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name);
+        if (name.equals("-") || OPEN_FILE.matcher(name).matches() || Files.exists(file) && !Files.isRegularFile(file)) {
+            var stream = name.equals("-") ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name, true);
             server.once(gateway -> unload(gateway, stream), () -> "The output is incomplete");
             return 0;
         }
-        Path partial = file.resolveSibling(
-                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        // A link keeps leading to the file, and the file keeps its permissions.
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path partial = target.resolveSibling(
+                target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         long rows = server.inTurn(gateway -> {
             try (OutputStream out = Files.newOutputStream(partial)) {
+                if (Files.exists(target)) {
+                    Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(target));
+                }
                 return unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
             }
         });
         DurableFiles.sync(partial);
-        DurableFiles.rename(partial, file.toAbsolutePath());
+        DurableFiles.rename(partial, target);
         System.out.printf(Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
         return 0;
     }

@@ -1,5 +1,8 @@
 package dev.weft.acceptance.commands;
 
+import dev.weft.acceptance.lake.DamagedParquet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -91,7 +94,7 @@ final class LoadTest {
 
         load("coded", write("fits.csv", "code,facts\nab,[7]\n")).orThrow();
         assertThat(load("coded", write("long.csv", "code,facts\nabc,\n")).messages())
-                .contains("Cannot truncate");
+                .contains("line 2, column 1 (code): 'abc' is not a valid char(2)");
 
         assertThat(sql.rows("SELECT code, json_extract_scalar(facts, '$[0]') FROM coded"))
                 .containsExactly(List.of("ab", "7"));
@@ -238,6 +241,83 @@ final class LoadTest {
     }
 
     @Test
+    void eachFieldOfAParquetRowIsGuardedByItself() {
+        Path file = dir.resolve("row.parquet");
+        LocalCluster.shared()
+                .weft(
+                        "unload",
+                        "--query=SELECT ARRAY[CAST(ROW(1.5, 3) AS row(amount double, price integer))] v",
+                        file.toString())
+                .orThrow();
+        sql.execute("CREATE TABLE rounding (v array(row(amount integer, price double)))");
+        assertThat(load("rounding", file).messages()).contains("v holds a value that is not a valid array(row(");
+        sql.execute("CREATE TABLE keeping (v array(row(amount real, price double)))");
+        load("keeping", file).orThrow();
+        assertThat(sql.rows("SELECT v[1].amount, v[1].price FROM keeping")).containsExactly(List.of(1.5f, 3.0));
+    }
+
+    @Test
+    void aValueInAMapIsKeptOrRefusedAsAColumnsIs() throws IOException {
+        sql.execute("CREATE TABLE mapped (counts map(varchar, integer), notes map(varchar, varchar))");
+        assertThat(load("mapped", write("half.jsonl", "{\"counts\": {\"k\": 1.5}}"))
+                        .messages())
+                .contains("is not a valid map(varchar, integer)");
+        load("mapped", write("long.jsonl", "{\"notes\": {\"k\": 12345678901234567890.10}}"))
+                .orThrow();
+        assertThat(sql.column("SELECT notes['k'] FROM mapped")).containsExactly("12345678901234567890.10");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesParquetWithADamagedValue(DamagedParquet damage) throws IOException {
+        assertThat(load("damaged", Files.write(dir.resolve("damaged.parquet"), damage.bytes()))
+                        .messages())
+                .contains(damage.complaint());
+    }
+
+    @Test
+    void aFolderGivesItsValueOnlyToRowsThatLackTheColumn() throws IOException {
+        sql.execute("CREATE TABLE regions (id integer, v varchar)");
+        load("regions", write("csv/v=eu/a.csv", "id,v\n1,\n2,us\n")).orThrow();
+        assertThat(sql.column("SELECT v FROM regions ORDER BY id")).containsExactly(null, "us");
+
+        write("json/v=eu/a.jsonl", "{\"id\": 1, \"v\": \"own\"}\n{\"id\": 2, \"v\": null}\n");
+        write("json/v=us/a.jsonl", "{\"id\": 3}\n");
+        load("new_regions", dir.resolve("json")).orThrow();
+        assertThat(sql.column("SELECT v FROM new_regions ORDER BY id")).containsExactly("own", null, "us");
+    }
+
+    @Test
+    void aFoldersValueIsCheckedAsAFieldIs() throws IOException {
+        sql.execute("CREATE TABLE days (v integer, day date, at timestamp(3))");
+        assertThat(load("days", write("day=26-03-01/a.csv", "v\n1\n")).messages())
+                .contains("the folder that names its day: '26-03-01' is not a valid date");
+        Path zoned = Files.write(write("at=2026-03-01 10%3A00%3A00%2B02%3A00/a.parquet", ""), DamagedParquet.sound());
+        assertThat(load("days", zoned).messages()).contains("is not a valid timestamp(3)");
+        assertThat(load("days", write("day=%FF/a.csv", "v\n1\n")).messages()).contains("are not UTF-8");
+        assertThat(sql.rows("TABLE days")).isEmpty();
+    }
+
+    @Test
+    void everyLineThatIsSetAsideCounts() throws IOException {
+        Path bad = write("bad.jsonl", "from an earlier load");
+        Path where = Path.of("--bad-rows-file=" + bad);
+        Path runsOn = write("runs-on.csv", "id,name\n1,\"Smith, Jo\n2,plain\n3,\"Jones, Al\"\n4,plain\n");
+        assertThat(load("names", runsOn, where, Path.of("--max-bad-rows=100")).messages())
+                .contains("line 2: a quote seems to be left open");
+
+        Path closed = write("closed.csv", "id,name\n1,\"Smith, Jo\n2,plain\n3,tall 6\",extra\n4,plain\n");
+        assertThat(load("names", closed, where, Path.of("--max-bad-rows=2")).messages())
+                .contains("more than 2 rows are bad, counting each line");
+        assertThat(load("names", closed, where, Path.of("--max-bad-rows=3"))
+                        .orThrow()
+                        .out())
+                .contains("Set aside 1 bad rows (3 lines)");
+        assertThat(sql.column("SELECT id FROM names")).containsExactly(4L);
+        assertThat(dir.resolve("bad.jsonl.1")).hasContent("from an earlier load");
+    }
+
+    @Test
     void sqlCannotNameAFile() {
         assertThatThrownBy(() ->
                         sql.run("SELECT * FROM TABLE(read_text_upload('/etc/passwd', '{}', DESCRIPTOR(a varchar)))"))
@@ -265,6 +345,7 @@ final class LoadTest {
     }
 
     private Path write(String name, String text) throws IOException {
+        Files.createDirectories(dir.resolve(name).getParent());
         return Files.writeString(dir.resolve(name), text);
     }
 

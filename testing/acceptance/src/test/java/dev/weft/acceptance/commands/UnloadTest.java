@@ -1,5 +1,6 @@
 package dev.weft.acceptance.commands;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.Command;
@@ -93,6 +94,26 @@ final class UnloadTest {
                 .contains("twice");
         assertThat(dir.toFile().list()).containsExactly("kept.csv");
         assertThat(dir.resolve("kept.csv")).hasContent("old");
+    }
+
+    @Test
+    void whatCouldNotBeReadBackIsRefused() {
+        assertThat(unload("--query=SELECT JSON 'null' j", "null.jsonl").messages())
+                .contains("would be read back as NULL");
+        assertThat(unload("--query=SELECT MAP(ARRAY[ARRAY['a, b']], ARRAY[1]) m", "keys.csv")
+                        .messages())
+                .contains("map_entries");
+    }
+
+    @Test
+    void aFileKeepsItsLinksAndItsPermissions() throws IOException {
+        Path file = Files.writeString(dir.resolve("private.csv"), "old");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+        Path link = Files.createSymbolicLink(dir.resolve("latest.csv"), file);
+        unload("--query=SELECT 1 x", "latest.csv").orThrow();
+        assertThat(link).isSymbolicLink();
+        assertThat(file).hasContent("x\n1\n");
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
     }
 
     private Command unload(String source, String file) {

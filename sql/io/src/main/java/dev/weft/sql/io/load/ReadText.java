@@ -1,5 +1,10 @@
 package dev.weft.sql.io.load;
 
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.FolderRows;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -34,7 +39,7 @@ import java.util.function.Supplier;
 
 /**
  * {@code read_text_upload(upload, pass, columns => DESCRIPTOR(...))} reads CSV or JSON Lines. The pass is a {@link TextPass}
- * as JSON. While the types of JSON are guessed, no columns are given.
+ * as JSON. While the types of JSON are guessed, no columns are given. Those that only folders name come last.
  */
 final class ReadText extends UploadFunction<ReadText.Handle> {
     public record Handle(String upload, String user, String pass, List<String> names, List<Type> types)
@@ -50,10 +55,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
                 List.of(
                         textArgument("UPLOAD"),
                         textArgument("PASS"),
-                        DescriptorArgumentSpecification.builder()
-                                .name("COLUMNS")
-                                .defaultValue(null)
-                                .build()),
+                        columnsArgument()),
                 store,
                 uploads);
     }
@@ -66,10 +68,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
             ConnectorAccessControl accessControl) {
         String upload = text(arguments, "UPLOAD");
         uploads.files(upload, session.getUser());
-        List<Descriptor.Field> columns = ((DescriptorArgument) arguments.get("COLUMNS"))
-                .getDescriptor()
-                .map(Descriptor::getFields)
-                .orElse(List.of());
+        List<Descriptor.Field> columns = columns(arguments);
         var handle = new Handle(
                 upload,
                 session.getUser(),
@@ -79,7 +78,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
         Descriptor result = switch (Json.read(handle.pass(), TextPass.class).result()) {
             case GUESSES -> Descriptor.descriptor(List.of("name", "position", "guesses"), GUESS_TYPES);
             case BAD_ROWS -> Descriptor.descriptor(List.of("file", "line", "problem", "record"), BAD_ROW_TYPES);
-            case ROWS -> withPartition(handle.names(), handle.types());
+            case ROWS -> Descriptor.descriptor(handle.names(), handle.types());
         };
         return TableFunctionAnalysis.builder()
                 .returnedType(result)
@@ -107,10 +106,14 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
         TextPass pass = Json.read(handle.pass(), TextPass.class);
         StagedFile.Piece piece = file.pieces().getFirst();
         byte[] bytes = store.readAll(piece.ref());
-        TextRows rows = pass.csv()
+        Map<String, String> folders = pass.folders().values(file.partition());
+        List<String> names = handle.names();
+        TextRows own = pass.csv()
                 .<TextRows>map(dialect -> new CsvRows(
-                        new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, dialect), handle.names()))
-                .orElseGet(() -> new JsonRows(file.name(), piece.start(), bytes, handle.names(), pass.verbatim()));
+                        new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, dialect),
+                        names.subList(0, names.size() - folders.size())))
+                .orElseGet(() -> new JsonRows(file.name(), piece.start(), bytes, names, jsonColumns(handle)));
+        TextRows rows = folders.isEmpty() ? own : new FolderRows(own, file.name(), names, folders);
         var reader = new TextReader(rows, pass.order(), pass.skipsBadRows());
         return switch (pass.result()) {
             case GUESSES -> () -> guesses(reader.guessTypes(), piece.start());
@@ -124,8 +127,15 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
                                         bad.problem(),
                                         bad.record().getBytes()))))
                         .orElse(null);
-            case ROWS -> withPartition(file, () -> reader.nextPage(handle.types()));
+            case ROWS -> () -> reader.nextPage(handle.types());
         };
+    }
+
+    private static Set<String> jsonColumns(Handle handle) {
+        return IntStream.range(0, handle.types().size())
+                .filter(column -> FieldParser.isJson(handle.types().get(column)))
+                .mapToObj(handle.names()::get)
+                .collect(Collectors.toSet());
     }
 
     /** Positions put the columns in the order in which they first appear. Returns null once the piece has been read. */

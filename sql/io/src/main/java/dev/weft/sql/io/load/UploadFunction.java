@@ -1,5 +1,7 @@
 package dev.weft.sql.io.load;
 
+import io.trino.spi.function.table.DescriptorArgument;
+import io.trino.spi.function.table.DescriptorArgumentSpecification;
 import static io.trino.spi.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -31,8 +33,6 @@ import java.util.stream.Stream;
 
 /** A table function over the pieces of an upload. */
 abstract class UploadFunction<H extends ConnectorTableFunctionHandle> extends TableFunction<H> {
-    private static final Type PARTITION = new ArrayType(VARCHAR);
-
     protected final Store store;
     protected final Uploads uploads;
 
@@ -54,22 +54,18 @@ abstract class UploadFunction<H extends ConnectorTableFunctionHandle> extends Ta
         return WorkUnit.near(store.holders(piece).stream().map(Member::id).toList(), Json.write(payload));
     }
 
-    static Descriptor withPartition(List<String> names, List<Type> types) {
-        return Descriptor.descriptor(
-                Stream.concat(names.stream(), Stream.of(Uploads.PARTITION_COLUMN))
-                        .toList(),
-                Stream.concat(types.stream(), Stream.of(PARTITION)).toList());
+    static ArgumentSpecification columnsArgument() {
+        return DescriptorArgumentSpecification.builder()
+                .name("COLUMNS")
+                .defaultValue(null)
+                .build();
     }
 
-    static Supplier<Page> withPartition(StagedFile file, Supplier<Page> pages) {
-        Block values = ResultRows.toPage(List.of(PARTITION), List.of(List.of(file.partition())))
-                .getBlock(0);
-        return () -> {
-            Page page = pages.get();
-            return page == null
-                    ? null
-                    : page.appendColumn(RunLengthEncodedBlock.create(values, page.getPositionCount()));
-        };
+    static List<Descriptor.Field> columns(Map<String, Argument> arguments) {
+        return ((DescriptorArgument) arguments.get("COLUMNS"))
+                .getDescriptor()
+                .map(Descriptor::getFields)
+                .orElse(List.of());
     }
 
     static ArgumentSpecification textArgument(String name) {

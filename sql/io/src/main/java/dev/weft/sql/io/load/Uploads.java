@@ -43,9 +43,6 @@ public final class Uploads implements WebService {
     public static final int PIECE_BYTES_MAX = 8 << 20;
     public static final Duration IDLE_MAX = Duration.ofMinutes(2);
 
-    /** The last column of an upload's rows, which holds the values that each file's folders name. */
-    public static final String PARTITION_COLUMN = "$partition";
-
     private static final int UPLOADS_MAX = 1000;
     private static final int UPLOADS_EACH_MAX = 16;
     private static final int NAME_LENGTH_MAX = 2048;

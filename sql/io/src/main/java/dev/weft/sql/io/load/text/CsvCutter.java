@@ -68,9 +68,9 @@ public final class CsvCutter implements RecordCutter {
         if (records == null) {
             return Optional.empty();
         }
-        while (records.next()) {
-            // Only the end of the last whole record matters here.
-        }
+        do {
+            records.checkEndIsCertain();
+        } while (records.next());
         var cut = new Cut(line, Arrays.copyOf(buffer, records.position()));
         consume(records);
         return Optional.of(cut);

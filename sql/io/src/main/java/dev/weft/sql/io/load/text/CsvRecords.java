@@ -27,6 +27,7 @@ public final class CsvRecords {
     private int lineBreaks;
     private int recordStart;
     private TextException flaw;
+    private boolean endsInDoubt;
 
     /** @param endsFile if not, a record that reaches the end of the buffer without a line break is left unread */
     public CsvRecords(String file, long firstLine, byte[] bytes, int length, boolean endsFile, CsvDialect dialect) {
@@ -48,6 +49,7 @@ public final class CsvRecords {
         lineBreaks = 0;
         recordStart = position;
         flaw = null;
+        endsInDoubt = false;
         for (int start = position; ; ) {
             int end = start < length && bytes[start] == '"' ? endOfQuoted(start) : endOfPlain(start);
             if (end == length && !endsFile) {
@@ -85,6 +87,19 @@ public final class CsvRecords {
     void checkIsWellFormed() {
         if (flaw != null) {
             throw flaw;
+        }
+    }
+
+    /**
+     * Refuses the whole file if a quote of the current record was closed, lines later, by one that more likely opens a field. The lines
+     * between may be good rows, and those that follow may be the inside of that field.
+     */
+    void checkEndIsCertain() {
+        if (endsInDoubt) {
+            throw new TextException(
+                    file + ", line " + line,
+                    "a quote seems to be left open, since the record runs on to line " + (line + lineBreaks)
+                            + ", where text follows the closing quote; mend it, as such a record cannot be set aside");
         }
     }
 
@@ -161,6 +176,7 @@ public final class CsvRecords {
         boolean lineEnd = end == afterQuote + 1 && bytes[afterQuote] == '\r' && (end == length || bytes[end] == '\n');
         if (end != afterQuote && !lineEnd) {
             noteFlaw("text follows the closing quote");
+            endsInDoubt |= lineBreaks > 0;
         }
         return end;
     }

@@ -26,6 +26,11 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
     }
 
     @Override
+    public boolean has(int column) {
+        return column < names.size();
+    }
+
+    @Override
     public Slice field(int column) {
         return records.field(column);
     }

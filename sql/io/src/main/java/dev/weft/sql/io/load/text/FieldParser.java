@@ -1,5 +1,17 @@
 package dev.weft.sql.io.load.text;
 
+import java.util.ArrayList;
+import java.util.Locale;
+import io.trino.spi.type.NumberType;
+import io.trino.spi.type.TrinoNumber;
+import io.trino.spi.type.TimeType;
+import io.trino.spi.type.TimeWithTimeZoneType;
+import io.trino.spi.type.UuidType;
+import io.trino.spi.type.CharType;
+import io.trino.spi.type.Chars;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.StandardTypes;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.TimeZoneKey.getTimeZoneKey;
 
@@ -39,10 +51,6 @@ import java.util.regex.Pattern;
 /** Reads one field as a value of one type, rounding as a cast would. Text that is no such value makes it throw. */
 @FunctionalInterface
 public interface FieldParser {
-    /** The names of the types that {@link #of} accepts. */
-    Pattern TYPE_NAMES = Pattern.compile("(array\\()*(boolean|(tiny|small|big)int|integer|real|double|decimal|date"
-            + "|timestamp|varchar|varbinary)\\b.*");
-
     void parse(Slice text, BlockBuilder out);
 
     static FieldParser of(Type type, DateOrder order) {
@@ -53,46 +61,72 @@ public interface FieldParser {
             case RealType real -> (text, out) -> real.writeFloat(out, ValueSyntax.floatValue(word(text)));
             case DoubleType _ -> (text, out) -> type.writeDouble(out, ValueSyntax.doubleValue(word(text)));
             case DecimalType decimal -> (text, out) -> writeDecimal(decimal, ValueSyntax.decimal(word(text)), out);
-            case DateType _ ->
-                (text, out) ->
-                        type.writeLong(out, ValueSyntax.date(time(text, order)).toEpochDay());
-            case TimestampType timestamp ->
-                (text, out) -> writeTimestamp(timestamp, ValueSyntax.timestamp(time(text, order)), out);
-            case TimestampWithTimeZoneType zoned ->
-                (text, out) -> writeZoned(zoned, ValueSyntax.zonedTimestamp(time(text, order)), out);
+            case NumberType _ -> (text, out) -> type.writeObject(out, number(word(text)));
+            case DateType _ -> (text, out) -> type.writeLong(out, TimeParsers.day(word(text), order));
+            case TimeType time -> (text, out) -> TimeParsers.time(time, word(text), out);
+            case TimeWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTime(time, word(text), out);
+            case TimestampType time -> (text, out) -> TimeParsers.timestamp(time, word(text), order, out);
+            case TimestampWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
+            case UuidType _ ->
+                (text, out) -> type.writeSlice(out, UuidType.javaUuidToTrinoUuid(ValueSyntax.uuid(word(text))));
+            case CharType padded -> (text, out) -> writePadded(padded, text, out);
             case VarcharType varchar -> (text, out) -> writeText(varchar, text, out);
             case VarbinaryType _ ->
                 (text, out) ->
                         type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
-            case ArrayType array -> arrayOf(of(array.getElementType(), order));
-            default ->
-                throw new IllegalArgumentException("Text files cannot hold values of type " + type.getDisplayName());
+            case ArrayType array -> NestedParsers.arrayOf(array, order);
+            case MapType map -> NestedParsers.mapOf(map, order);
+            case RowType row -> NestedParsers.rowOf(row, order);
+            default -> ofEnginesType(type);
         };
     }
 
-    private static FieldParser arrayOf(FieldParser parser) {
-        return (text, out) -> {
-            List<Slice> elements = ValueSyntax.elements(ValueSyntax.trim(text));
-            ((ArrayBlockBuilder) out).buildEntry(entry -> {
-                for (Slice element : elements) {
-                    if (ValueSyntax.isNullElement(element)) {
-                        entry.appendNull();
-                    } else if (element.getByte(0) == '"') {
-                        parser.parse(ValueSyntax.quotedElement(element), entry);
-                    } else {
-                        parser.parse(element, entry);
-                    }
-                }
-            });
+    static boolean isJson(Type type) {
+        return type.getBaseName().equals(StandardTypes.JSON);
+    }
+
+    /** The names, in lower case, that a row's fields have in a file. One without a name is called by its position. */
+    static List<String> fieldNames(RowType type) {
+        List<String> names = new ArrayList<>();
+        for (RowType.Field field : type.getFields()) {
+            names.add(field.getName().orElse("field" + (names.size() + 1)).toLowerCase(Locale.ROOT));
+        }
+        return names;
+    }
+
+    /** These types have no published class. A column of a type that has no text can still be NULL, or be left out. */
+    private static FieldParser ofEnginesType(Type type) {
+        return switch (type.getBaseName()) {
+            case StandardTypes.JSON -> (text, out) -> type.writeSlice(out, ValueSyntax.json(text));
+            case StandardTypes.IPADDRESS -> (text, out) -> type.writeSlice(out, ValueSyntax.address(word(text)));
+            case StandardTypes.INTERVAL_DAY_TO_SECOND -> (text, out) -> type.writeLong(out, TimeParsers.millis(word(text)));
+            case StandardTypes.INTERVAL_YEAR_TO_MONTH -> (text, out) -> type.writeLong(out, TimeParsers.months(word(text)));
+            default ->
+                (_, _) -> {
+                    throw new IllegalArgumentException();
+                };
         };
+    }
+
+    private static TrinoNumber number(String text) {
+        if (text.chars().anyMatch(Character::isDigit)) {
+            return TrinoNumber.from(ValueSyntax.decimal(text));
+        }
+        double named = ValueSyntax.doubleValue(text);
+        return TrinoNumber.from(
+                Double.isNaN(named) ? new TrinoNumber.NotANumber() : new TrinoNumber.Infinity(named < 0));
+    }
+
+    private static void writePadded(CharType type, Slice text, BlockBuilder out) {
+        Slice trimmed = Chars.trimTrailingSpaces(text);
+        if (!ValueSyntax.isText(text) || SliceUtf8.countCodePoints(trimmed) > type.getLength()) {
+            throw new IllegalArgumentException();
+        }
+        type.writeSlice(out, trimmed);
     }
 
     private static String word(Slice text) {
         return text.toStringAscii().strip();
-    }
-
-    private static String time(Slice text, DateOrder order) {
-        return TimeSpellings.iso(word(text), order);
     }
 
     private static void writeText(VarcharType type, Slice text, BlockBuilder out) {
@@ -113,31 +147,5 @@ public interface FieldParser {
         } else {
             type.writeObject(out, Decimals.valueOf(value));
         }
-    }
-
-    private static void writeTimestamp(TimestampType type, LocalDateTime time, BlockBuilder out) {
-        long nanos = roundedNanos(time.getNano(), type.getPrecision());
-        long micros = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), 1_000_000) + nanos / 1000;
-        if (type.isShort()) {
-            type.writeLong(out, micros);
-        } else {
-            type.writeObject(out, new LongTimestamp(micros, (int) (nanos % 1000 * 1000)));
-        }
-    }
-
-    private static void writeZoned(TimestampWithTimeZoneType type, ZonedDateTime time, BlockBuilder out) {
-        long nanos = roundedNanos(time.getNano(), type.getPrecision());
-        long millis = Math.multiplyExact(time.toEpochSecond(), 1000) + nanos / 1_000_000;
-        var zone = getTimeZoneKey(time.getZone().getId());
-        if (type.isShort()) {
-            type.writeLong(out, packDateTimeWithZone(millis, zone));
-        } else {
-            int picos = (int) (nanos % 1_000_000 * 1000);
-            type.writeObject(out, LongTimestampWithTimeZone.fromEpochMillisAndFraction(millis, picos, zone));
-        }
-    }
-
-    private static long roundedNanos(int nanos, int precision) {
-        return Timestamps.round(nanos, Math.max(0, 9 - precision));
     }
 }

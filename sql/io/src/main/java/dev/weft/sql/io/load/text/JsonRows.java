@@ -24,7 +24,7 @@ public final class JsonRows implements TextRows {
     public static final int KEYS_MAX = 2000;
 
     private static final Pattern DETAILS = Pattern.compile("(?s)[:(\\n].*");
-    private static final JsonFactory JSON = JsonFactory.builder()
+    static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .build();
@@ -68,6 +68,9 @@ public final class JsonRows implements TextRows {
             String text = record().toStringUtf8().strip();
             if (!text.isEmpty()) {
                 parse(text);
+                if (isInsideAnotherValue()) {
+                    throw fault("this object is a part of one that spans several lines");
+                }
                 return true;
             }
         }
@@ -77,6 +80,11 @@ public final class JsonRows implements TextRows {
     @Override
     public List<String> names() {
         return names;
+    }
+
+    @Override
+    public boolean has(int column) {
+        return values.containsKey(column);
     }
 
     @Override
@@ -106,6 +114,15 @@ public final class JsonRows implements TextRows {
 
     private TextException fault(String problem) {
         return new TextException(file + ", line " + line, problem);
+    }
+
+    /** Whether the next sign after the current line is one that follows an object only inside another value. */
+    private boolean isInsideAnotherValue() {
+        int at = end;
+        while (at < bytes.length && ValueSyntax.isSpace(bytes[at])) {
+            at++;
+        }
+        return at < bytes.length && (bytes[at] == ',' || bytes[at] == ']' || bytes[at] == '}');
     }
 
     private void parse(String text) {
@@ -141,10 +158,7 @@ public final class JsonRows implements TextRows {
             return null;
         }
         if (token.isStructStart() || token == JsonToken.VALUE_STRING && verbatim.contains(names.get(column))) {
-            int from = (int) parser.currentTokenLocation().getCharOffset();
-            parser.skipChildren().finishToken();
-            return Slices.utf8Slice(
-                    text.substring(from, (int) parser.currentLocation().getCharOffset()));
+            return Slices.utf8Slice(ValueSyntax.asWritten(parser, text));
         }
         String value = parser.getText();
         if (!ValueSyntax.isWholeCharacters(value)) {

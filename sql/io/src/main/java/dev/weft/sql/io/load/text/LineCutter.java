@@ -24,22 +24,33 @@ public final class LineCutter implements RecordCutter {
     public Optional<Cut> next() throws IOException {
         filled += input.readNBytes(buffer, filled, buffer.length - filled);
         long firstLine = line;
-        int end = 0;
-        for (int at = 0; at < filled; at++) {
-            if (buffer[at] == '\n') {
-                end = at + 1;
-                line++;
-            }
-        }
+        int end = endOfWholeLines();
         if (filled < buffer.length) {
             end = filled;
         } else if (end == 0) {
             throw new TextException(
                     file + ", line " + line, "the line is longer than " + (buffer.length >> 20) + " MB");
         }
+        for (int at = 0; at < end; at++) {
+            line += buffer[at] == '\n' ? 1 : 0;
+        }
         var cut = new Cut(firstLine, Arrays.copyOf(buffer, end));
         filled -= end;
         System.arraycopy(buffer, end, buffer, 0, filled);
         return end == 0 ? Optional.empty() : Optional.of(cut);
+    }
+
+    /** If it can, it cuts before a line that begins an object, so that a reader sees what follows each of its lines. */
+    private int endOfWholeLines() {
+        int last = 0;
+        for (int at = filled - 1; at >= 0; at--) {
+            if (buffer[at] == '\n') {
+                if (at + 1 < filled && buffer[at + 1] == '{') {
+                    return at + 1;
+                }
+                last = Math.max(last, at + 1);
+            }
+        }
+        return last;
     }
 }

@@ -10,4 +10,8 @@ public final class TextException extends RuntimeException {
     TextException(String file, long line, String column, String problem) {
         this(file + ", line " + line + ", column " + column, problem);
     }
+
+    public static TextException ofFolder(String file, String column, String problem) {
+        return new TextException(file + ", the folder that names its " + column, problem);
+    }
 }

@@ -7,10 +7,9 @@ import java.util.Set;
  * One reading of the uploaded text, as the client asks for it.
  *
  * @param csv empty for JSON Lines
- * @param verbatim the columns that take a JSON value as it is written
  */
 public record TextPass(
-        Result result, Optional<CsvDialect> csv, DateOrder order, boolean skipsBadRows, Set<String> verbatim) {
+        Result result, Optional<CsvDialect> csv, DateOrder order, boolean skipsBadRows, FolderColumns folders) {
     public enum Result {
         /** For each piece and column: {@code name}, {@code position} and the {@code guesses} at its type. */
         GUESSES,

@@ -123,12 +123,13 @@ public final class TextReader {
                     parsers.get(column).parse(text, output.apply(column));
                 }
             } catch (RuntimeException _) {
-                throw rows.fault(column, describe(text, types.get(column)));
+                throw rows.fault(column, describe(text, types.get(column), order));
             }
         }
     }
 
-    private String describe(Slice text, Type type) {
+    /** Says why a text is no value of a type. */
+    public static String describe(Slice text, Type type, DateOrder order) {
         if (!ValueSyntax.isText(text)) {
             return NOT_TEXT;
         }

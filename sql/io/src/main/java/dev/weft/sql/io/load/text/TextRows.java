@@ -4,11 +4,14 @@ import io.airlift.slice.Slice;
 import java.util.List;
 
 /** The rows of one piece of a file, as text. A bad record makes {@link #next} throw, after which reading can go on with the next. */
-public sealed interface TextRows permits CsvRows, JsonRows {
+public sealed interface TextRows permits CsvRows, JsonRows, FolderRows {
     boolean next();
 
     /** The columns. For JSON whose keys are being found, the list grows. */
     List<String> names();
+
+    /** Whether the current row gives the column a value, even if that is NULL. */
+    boolean has(int column);
 
     /** The current row's value, or null for NULL. */
     Slice field(int column);

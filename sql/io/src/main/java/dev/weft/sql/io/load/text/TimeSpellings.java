@@ -22,6 +22,7 @@ final class TimeSpellings {
     private static final Pattern MONTH_FIRST =
             spelling("(?<month>\\d\\d?)(?<mark>[-/])(?<day>\\d\\d?)\\k<mark>(?<year>\\d{4})");
     private static final Pattern DOTTED = spelling("(?<day>\\d\\d?)\\.(?<month>\\d\\d?)\\.(?<year>\\d{4})");
+    private static final Pattern DOTTED_MONTH_FIRST = spelling("(?<month>\\d\\d?)\\.(?<day>\\d\\d?)\\.(?<year>\\d{4})");
     private static final Pattern DAY_AND_NAME =
             spelling(WEEKDAY + "(?<day>\\d\\d?)[-/ ](?<month>[a-z]{3,9})[-/ ](?<year>\\d{4})");
     private static final Pattern NAME_AND_DAY =
@@ -29,7 +30,7 @@ final class TimeSpellings {
     private static final Map<DateOrder, List<Pattern>> SPELLINGS = Map.of(
             DateOrder.UNKNOWN, List.of(YEAR_FIRST, DOTTED, DAY_AND_NAME, NAME_AND_DAY),
             DateOrder.DMY, List.of(DAY_FIRST, YEAR_FIRST, DOTTED, DAY_AND_NAME, NAME_AND_DAY),
-            DateOrder.MDY, List.of(MONTH_FIRST, YEAR_FIRST, DOTTED, DAY_AND_NAME, NAME_AND_DAY));
+            DateOrder.MDY, List.of(MONTH_FIRST, YEAR_FIRST, DOTTED_MONTH_FIRST, DAY_AND_NAME, NAME_AND_DAY));
 
     private TimeSpellings() {}
 
@@ -51,14 +52,14 @@ final class TimeSpellings {
 
     /** Takes the first number for the day, unless the second cannot be a month. */
     static String isoInSomeOrder(String text) {
-        Matcher parts = DAY_FIRST.matcher(text);
-        boolean monthFirst = !isPlain(text) && parts.matches() && number(parts, "month") > 12;
+        boolean monthFirst = !isPlain(text) && (isMonthFirst(DAY_FIRST, text) || isMonthFirst(DOTTED, text));
         return iso(text, monthFirst ? DateOrder.MDY : DateOrder.DMY);
     }
 
     /** Whether the text would be a date if the order of day and month were known. */
     static boolean needsOrder(String text) {
-        return text.length() <= LENGTH_MAX && DAY_FIRST.matcher(text).matches();
+        return text.length() <= LENGTH_MAX
+                && (DAY_FIRST.matcher(text).matches() || isMonthFirst(DOTTED, text));
     }
 
     /** Whether the text is in ISO 8601 already, as in nearly all files. This check needs no regular expression. */
@@ -75,6 +76,11 @@ final class TimeSpellings {
                                 && text.indexOf('M') < 0
                                 && text.indexOf('m') < 0
                                 && text.indexOf(',') < 0);
+    }
+
+    private static boolean isMonthFirst(Pattern dayFirst, String text) {
+        Matcher parts = dayFirst.matcher(text);
+        return parts.matches() && number(parts, "month") > 12;
     }
 
     private static Pattern spelling(String date) {

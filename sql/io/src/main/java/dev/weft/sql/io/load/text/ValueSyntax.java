@@ -1,5 +1,13 @@
 package dev.weft.sql.io.load.text;
 
+import java.util.Map;
+import java.util.UUID;
+import java.nio.ByteBuffer;
+import com.google.common.net.InetAddresses;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
@@ -30,6 +38,13 @@ final class ValueSyntax {
     private static final int DATE_LENGTH = "2026-01-01".length();
     private static final int DIGITS_MAX = 1000;
     private static final JsonFactory JSON = new JsonFactory();
+    private static final JsonMapper CANONICAL = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .build();
 
     /** The longest array. Two bytes of text make an element, and each element is an object of 32 bytes. */
     private static final int ELEMENTS_MAX = 1 << 20;
@@ -109,7 +124,67 @@ final class ValueSyntax {
         }
     }
 
+    /** The keys of a JSON object, without their quotes, and its values as they are written. */
+    static List<Map.Entry<Slice, Slice>> members(Slice object) {
+        checkArgument(isText(object));
+        String text = object.toStringUtf8();
+        List<Map.Entry<Slice, Slice>> members = new ArrayList<>();
+        try (JsonParser parser = JsonRows.JSON.createParser(text)) {
+            checkArgument(parser.nextToken() == JsonToken.START_OBJECT);
+            while (parser.nextToken() == JsonToken.FIELD_NAME) {
+                String key = parser.currentName();
+                checkArgument(isWholeCharacters(key) && members.size() < ELEMENTS_MAX / 4);
+                String value = parser.nextToken().isStructStart() || parser.hasToken(JsonToken.VALUE_STRING)
+                        ? asWritten(parser, text)
+                        : parser.getText();
+                members.add(Map.entry(Slices.utf8Slice(key), Slices.utf8Slice(value)));
+            }
+            checkArgument(parser.nextToken() == null);
+            return members;
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** Passes over the string, array or object at which a parser of the text stands, and returns it as it is written. */
+    static String asWritten(JsonParser parser, String text) throws IOException {
+        int from = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren().finishToken();
+        return text.substring(from, (int) parser.currentLocation().getCharOffset());
+    }
+
+    /** A value of the type JSON. Such values are compared by their bytes, so it has the form that json_parse gives. */
+    static Slice json(Slice text) {
+        checkArgument(isText(text));
+        try {
+            return Slices.wrappedBuffer(
+                    CANONICAL.writeValueAsBytes(CANONICAL.readValue(text.toStringUtf8(), Object.class)));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** Java's parser alone would also take groups that are too short. */
+    static UUID uuid(String text) {
+        UUID uuid = UUID.fromString(text);
+        checkArgument(uuid.toString().equalsIgnoreCase(text));
+        return uuid;
+    }
+
+    /** The 16 bytes of an address, in which one of version 4 is mapped to version 6. */
+    static Slice address(String text) {
+        checkArgument(text.indexOf('%') < 0);
+        byte[] address = InetAddresses.forString(text).getAddress();
+        return Slices.wrappedBuffer(
+                address.length == 4
+                        ? ByteBuffer.allocate(16).putLong(0).putInt(0xffff).put(address).array()
+                        : address);
+    }
+
     static LocalDate date(String text) {
+        if (dateLength(text) != DATE_LENGTH) {
+            return LocalDate.parse(text);
+        }
         if (text.length() != DATE_LENGTH || text.charAt(4) != '-' || text.charAt(7) != '-') {
             throw new IllegalArgumentException();
         }
@@ -117,7 +192,7 @@ final class ValueSyntax {
     }
 
     static LocalDateTime timestamp(String text) {
-        return text.length() == DATE_LENGTH ? date(text).atStartOfDay() : LocalDateTime.parse(iso(text));
+        return text.length() == dateLength(text) ? date(text).atStartOfDay() : LocalDateTime.parse(iso(text));
     }
 
     /**
@@ -176,10 +251,10 @@ final class ValueSyntax {
     static Slice trim(Slice text) {
         int start = 0;
         int end = text.length();
-        while (start < end && text.getByte(start) == ' ') {
+        while (start < end && isSpace(text.getByte(start))) {
             start++;
         }
-        while (end > start && text.getByte(end - 1) == ' ') {
+        while (end > start && isSpace(text.getByte(end - 1))) {
             end--;
         }
         return text.slice(start, end - start);
@@ -212,9 +287,17 @@ final class ValueSyntax {
     }
 
     private static String iso(String text) {
-        return text.charAt(DATE_LENGTH) == ' '
-                ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
-                : text;
+        int end = dateLength(text);
+        return text.charAt(end) == ' ' ? text.substring(0, end) + 'T' + text.substring(end + 1) : text;
+    }
+
+    /** A year before 0 or after 9999 has a sign, and as many digits as it needs. */
+    private static int dateLength(String text) {
+        return text.startsWith("-") || text.startsWith("+") ? text.indexOf('-', 1) + "-01-01".length() : DATE_LENGTH;
+    }
+
+    static boolean isSpace(byte c) {
+        return c == ' ' || c == '\t' || c == '\n' || c == '\r';
     }
 
     private static boolean opens(byte c) {

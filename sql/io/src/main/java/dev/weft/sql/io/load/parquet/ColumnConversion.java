@@ -1,0 +1,215 @@
+package dev.weft.sql.io.load.parquet;
+
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.tables.parquet.StoredType;
+import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.MapBlockBuilder;
+import io.trino.spi.block.RowBlockBuilder;
+import io.trino.spi.block.SqlMap;
+import io.trino.spi.block.SqlRow;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.DateType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.SmallintType;
+import io.trino.spi.type.StandardTypes;
+import io.trino.spi.type.TimeWithTimeZoneType;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.Timestamps;
+import io.trino.spi.type.TinyintType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeOperators;
+import io.trino.spi.type.VarcharType;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Readies a column of a Parquet file for a column of a table, and guards, field by field, what INSERT would change without a word. A
+ * fraction may be rounded to the precision that a type declares, but no value may become a value of another kind.
+ */
+public final class ColumnConversion {
+    /** The types that Parquet lacks, or that many writers leave as text. */
+    private static final Set<String> KEPT_AS_TEXT = Set.of(
+            StandardTypes.JSON,
+            StandardTypes.UUID,
+            StandardTypes.IPADDRESS,
+            StandardTypes.TIME_WITH_TIME_ZONE,
+            StandardTypes.INTERVAL_DAY_TO_SECOND,
+            StandardTypes.INTERVAL_YEAR_TO_MONTH);
+
+    private static final TypeOperators OPERATORS = new TypeOperators();
+
+    private interface Copier {
+        void copy(Block values, int position, BlockBuilder out);
+    }
+
+    /** @param copier empty if the values need neither a check nor a change */
+    private record Step(Type result, Optional<Copier> copier) {
+        void copy(Block values, int position, BlockBuilder out) {
+            if (values.isNull(position)) {
+                out.appendNull();
+            } else {
+                copier.orElse(ColumnConversion::copyAsItIs).copy(values, position, out);
+            }
+        }
+    }
+
+    private final String column;
+    private final Type inFile;
+    private final Type inTable;
+    private final Step whole;
+
+    /** @throws IllegalArgumentException if INSERT would give the values another meaning */
+    public ColumnConversion(String column, Type inFile, Type inTable) {
+        this.column = column;
+        this.inFile = inFile;
+        this.inTable = inTable;
+        whole = step(inFile, inTable);
+    }
+
+    /** The type of the converted values, from which INSERT gets to the table's. */
+    public Type type() {
+        return whole.result();
+    }
+
+    /** @throws IllegalArgumentException if the table's type would change a value */
+    public Block apply(Block values) {
+        if (whole.copier().isEmpty()) {
+            return values;
+        }
+        BlockBuilder out = type().createBlockBuilder(null, values.getPositionCount());
+        try {
+            for (int position = 0; position < values.getPositionCount(); position++) {
+                whole.copy(values, position, out);
+            }
+            return out.build();
+        } catch (RuntimeException _) {
+            throw new IllegalArgumentException(
+                    "the column " + column + " holds a value that is not a valid " + inTable.getDisplayName());
+        }
+    }
+
+    private Step step(Type from, Type to) {
+        if (from.equals(to)) {
+            return new Step(from, Optional.empty());
+        }
+        if (from instanceof VarcharType && KEPT_AS_TEXT.contains(to.getBaseName())) {
+            FieldParser parser = FieldParser.of(to, DateOrder.UNKNOWN);
+            return new Step(to, Optional.of((values, at, out) -> parser.parse(from.getSlice(values, at), out)));
+        }
+        // INSERT matches the fields of a row by position, and takes a time without a zone to be in the client's zone.
+        boolean nested = !StoredType.parts(from).isEmpty() || !StoredType.parts(to).isEmpty();
+        if (hasZone(from) != hasZone(to)
+                || nested && !from.getBaseName().equals(to.getBaseName())
+                || from instanceof RowType row && !FieldParser.fieldNames(row).equals(FieldParser.fieldNames((RowType) to))) {
+            throw new IllegalArgumentException("the column %s is %s in the file, but %s in the table; load into a new table, and convert it with SQL"
+                    .formatted(column, inFile.getDisplayName(), inTable.getDisplayName()));
+        }
+        if (nested) {
+            return nested(from, to);
+        }
+        Copier whole = (values, at, out) -> {
+            if (!isWhole(from, values, at)) {
+                throw new ArithmeticException();
+            }
+            copyAsItIs(values, at, out);
+        };
+        return new Step(from, Optional.of(whole).filter(_ -> holdsOnlyWholes(to) && !holdsOnlyWholes(from)));
+    }
+
+    private Step nested(Type from, Type to) {
+        List<Step> parts = IntStream.range(0, StoredType.parts(from).size())
+                .mapToObj(index -> step(
+                        StoredType.parts(from).get(index), StoredType.parts(to).get(index)))
+                .toList();
+        if (parts.stream().allMatch(part -> part.copier().isEmpty())) {
+            return new Step(from, Optional.empty());
+        }
+        return switch (from) {
+            case ArrayType array -> arrayStep(array, parts.getFirst());
+            case MapType map -> mapStep(map, parts.getFirst(), parts.getLast());
+            default -> rowStep((RowType) from, parts);
+        };
+    }
+
+    private static Step arrayStep(ArrayType from, Step element) {
+        Copier copier = (values, at, out) -> ((ArrayBlockBuilder) out).buildEntry(entry -> {
+            Block elements = from.getObject(values, at);
+            for (int index = 0; index < elements.getPositionCount(); index++) {
+                element.copy(elements, index, entry);
+            }
+        });
+        return new Step(new ArrayType(element.result()), Optional.of(copier));
+    }
+
+    private static Step mapStep(MapType from, Step key, Step value) {
+        Copier copier = (values, at, out) -> ((MapBlockBuilder) out)
+                .strictNotDistinctFrom()
+                .buildEntry((keysOut, valuesOut) -> {
+                    SqlMap map = from.getObject(values, at);
+                    for (int index = 0; index < map.getSize(); index++) {
+                        key.copy(map.getRawKeyBlock(), map.getRawOffset() + index, keysOut);
+                        value.copy(map.getRawValueBlock(), map.getRawOffset() + index, valuesOut);
+                    }
+                });
+        return new Step(new MapType(key.result(), value.result(), OPERATORS), Optional.of(copier));
+    }
+
+    private static Step rowStep(RowType from, List<Step> fields) {
+        Copier copier = (values, at, out) -> ((RowBlockBuilder) out).buildEntry(entry -> {
+            SqlRow row = from.getObject(values, at);
+            for (int index = 0; index < fields.size(); index++) {
+                fields.get(index).copy(row.getRawFieldBlock(index), row.getRawIndex(), entry.get(index));
+            }
+        });
+        RowType result = RowType.from(IntStream.range(0, fields.size())
+                .mapToObj(index -> new RowType.Field(
+                        from.getFields().get(index).getName(), fields.get(index).result()))
+                .toList());
+        return new Step(result, Optional.of(copier));
+    }
+
+    private static void copyAsItIs(Block values, int position, BlockBuilder out) {
+        out.append(values.getUnderlyingValueBlock(), values.getUnderlyingValuePosition(position));
+    }
+
+    private static boolean hasZone(Type type) {
+        return type instanceof TimestampWithTimeZoneType || type instanceof TimeWithTimeZoneType;
+    }
+
+    private static boolean holdsOnlyWholes(Type type) {
+        return switch (type) {
+            case TinyintType _, SmallintType _, IntegerType _, BigintType _, DateType _ -> true;
+            default -> false;
+        };
+    }
+
+    /** Whether a value is a whole number or a whole day. INSERT itself refuses the types that are neither numbers nor times. */
+    private static boolean isWhole(Type type, Block values, int at) {
+        return switch (type) {
+            case DoubleType _ -> type.getDouble(values, at) % 1 == 0;
+            case RealType real -> real.getFloat(values, at) % 1 == 0;
+            case DecimalType decimal ->
+                Decimals.readBigDecimal(decimal, values, at).stripTrailingZeros().scale() <= 0;
+            case TimestampType time when time.isShort() -> type.getLong(values, at) % Timestamps.MICROSECONDS_PER_DAY == 0;
+            case TimestampType _ -> {
+                var time = (LongTimestamp) type.getObject(values, at);
+                yield time.getEpochMicros() % Timestamps.MICROSECONDS_PER_DAY == 0 && time.getPicosOfMicro() == 0;
+            }
+            default -> true;
+        };
+    }
+}

@@ -1,0 +1,85 @@
+package dev.weft.sql.io.load.text;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.airlift.slice.Slice;
+import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.MapBlockBuilder;
+import io.trino.spi.block.RowBlockBuilder;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads arrays, maps and rows that are written as JSON. A value inside them is kept or refused just as a column's value is. */
+final class NestedParsers {
+    private NestedParsers() {}
+
+    static FieldParser arrayOf(ArrayType type, DateOrder order) {
+        FieldParser parser = inside(type.getElementType(), order);
+        return (text, out) -> {
+            List<Slice> elements = ValueSyntax.elements(ValueSyntax.trim(text));
+            ((ArrayBlockBuilder) out).buildEntry(entry -> elements.forEach(element -> parser.parse(element, entry)));
+        };
+    }
+
+    static FieldParser mapOf(MapType type, DateOrder order) {
+        FieldParser keys = FieldParser.of(type.getKeyType(), order);
+        FieldParser values = inside(type.getValueType(), order);
+        return (text, out) -> {
+            List<Map.Entry<Slice, Slice>> members = ValueSyntax.members(text);
+            // Keys that are spelled differently may still be the same value. Only building a map finds that out.
+            MapBlockBuilder map = type.createBlockBuilder(null, 1).strictNotDistinctFrom();
+            map.buildEntry((keysOut, valuesOut) -> members.forEach(member -> {
+                keys.parse(member.getKey(), keysOut);
+                values.parse(member.getValue(), valuesOut);
+            }));
+            out.append(map.buildValueBlock(), 0);
+        };
+    }
+
+    /** Fields are matched by name as columns are, and those that an object lacks are NULL. */
+    static FieldParser rowOf(RowType type, DateOrder order) {
+        List<String> names = FieldParser.fieldNames(type);
+        List<FieldParser> parsers = type.getFields().stream()
+                .map(field -> inside(field.getType(), order))
+                .toList();
+        return (text, out) -> {
+            var fields = new Slice[names.size()];
+            for (Map.Entry<Slice, Slice> member : ValueSyntax.members(text)) {
+                int field = names.indexOf(member.getKey().toStringUtf8().toLowerCase(Locale.ROOT));
+                checkArgument(field >= 0 && fields[field] == null);
+                fields[field] = member.getValue();
+            }
+            ((RowBlockBuilder) out).buildEntry(entry -> {
+                for (int field = 0; field < fields.length; field++) {
+                    if (fields[field] == null) {
+                        entry.get(field).appendNull();
+                    } else {
+                        parsers.get(field).parse(fields[field], entry.get(field));
+                    }
+                }
+            });
+        };
+    }
+
+    /** Reads a value as it stands inside JSON. A string loses its quotes, unless it is wanted as JSON. */
+    private static FieldParser inside(Type type, DateOrder order) {
+        FieldParser parser = FieldParser.of(type, order);
+        boolean verbatim = FieldParser.isJson(type);
+        return (text, out) -> {
+            if (ValueSyntax.isNullElement(text)) {
+                out.appendNull();
+            } else {
+                parser.parse(text.getByte(0) == '"' && !verbatim ? ValueSyntax.quotedElement(text) : text, out);
+            }
+        };
+    }
+}

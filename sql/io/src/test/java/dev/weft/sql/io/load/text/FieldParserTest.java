@@ -1,0 +1,108 @@
+package dev.weft.sql.io.load.text;
+
+import static io.airlift.slice.Slices.utf8Slice;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
+import static io.trino.spi.type.DateType.DATE;
+import static io.trino.spi.type.IntegerType.INTEGER;
+import static io.trino.spi.type.RealType.REAL;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
+
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeOperators;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A field is kept or refused, at any depth. */
+final class FieldParserTest {
+    @Test
+    void anyWhiteSpaceMayStandAroundAnElement() {
+        var texts = new ArrayType(VARCHAR);
+        assertThat(parse(texts, "[\r\n  \"red\",\t\"a \\\"b\\\"\",\n  null\n]\n"))
+                .isEqualTo(Arrays.asList("red", "a \"b\"", null));
+        assertThat(parse(texts, "[\n]")).isEqualTo(List.of());
+    }
+
+    @Test
+    void datesWithDotsFollowTheOrderThatWasGiven() {
+        assertThat(parse(DATE, "03.04.2026", DateOrder.MDY)).hasToString("2026-03-04");
+        assertThat(parse(DATE, "03.04.2026", DateOrder.DMY)).hasToString("2026-04-03");
+        assertThat(parse(DATE, "03.04.2026", DateOrder.UNKNOWN)).hasToString("2026-04-03");
+
+        long guesses = TypeGuess.narrow(TypeGuess.ALL, utf8Slice("03.14.2026"));
+        assertThat(TypeGuess.dateOrder(List.of(guesses))).isEqualTo(DateOrder.MDY);
+        assertThat(TypeGuess.bestType(guesses, DateOrder.MDY)).isEqualTo("date");
+    }
+
+    @Test
+    void noValueInAMapIsChanged() {
+        refused(map(VARCHAR, INTEGER), "{\"k\": 1.5}");
+        refused(map(VARCHAR, BOOLEAN), "{\"k\": 7}");
+        refused(map(VARCHAR, new ArrayType(REAL)), "{\"k\": [1e300]}");
+        refused(map(INTEGER, INTEGER), "{\"1\": 1, \"01\": 2}");
+        refused(map(VARCHAR, VARCHAR), "{\"k\": \"\\ud800\"}");
+        refused(map(VARCHAR, VARCHAR), "{\"k\": 1} and more");
+        assertThat(parse(map(VARCHAR, VARCHAR), "{\"a\": 12345678901234567890.10, \"b\": \"null\", \"c\": {\"d\": 1}}"))
+                .isEqualTo(Map.of("a", "12345678901234567890.10", "b", "null", "c", "{\"d\": 1}"));
+    }
+
+    @Test
+    void aRowTakesItsFieldsByNameAndDropsNone() {
+        RowType row = RowType.from(List.of(RowType.field("a", INTEGER), RowType.field("b", VARCHAR)));
+        assertThat(parse(row, "{\"B\": \"x\", \"a\": 1}")).isEqualTo(List.of(1, "x"));
+        assertThat(parse(row, "{\"a\": 1}")).isEqualTo(Arrays.asList(1, null));
+        refused(row, "{\"a\": 1, \"c\": 2}");
+        refused(row, "{\"a\": 1, \"A\": 2}");
+        refused(row, "{\"a\": 1.5}");
+    }
+
+    @Test
+    void aLineInsideAnObjectIsNoRowWhereverTheFileIsCut() throws IOException {
+        byte[] text = "{\"id\": 1}\n{\"id\": 2, \"parts\": [\n{\"id\": 7}\n]}\n{\"id\": 3}\n".getBytes(UTF_8);
+        for (int pieceBytes = 24; pieceBytes <= text.length; pieceBytes++) {
+            var cutter = new LineCutter("f", new ByteArrayInputStream(text), pieceBytes);
+            List<Integer> ids = new ArrayList<>();
+            for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
+                var rows = new JsonRows("f", cut.get().firstLine(), cut.get().bytes(), List.of("id"), Set.of());
+                var page = new TextReader(rows, DateOrder.UNKNOWN, true).nextPage(List.of(INTEGER));
+                for (int row = 0; page != null && row < page.getPositionCount(); row++) {
+                    ids.add(INTEGER.getInt(page.getBlock(0), row));
+                }
+            }
+            assertThat(ids).as("in pieces of %d bytes", pieceBytes).containsExactly(1, 3);
+        }
+    }
+
+    private static Type map(Type key, Type value) {
+        return new MapType(key, value, new TypeOperators());
+    }
+
+    private static void refused(Type type, String text) {
+        FieldParser parser = FieldParser.of(type, DateOrder.UNKNOWN);
+        assertThatRuntimeException()
+                .as(text)
+                .isThrownBy(() -> parser.parse(utf8Slice(text), type.createBlockBuilder(null, 1)));
+    }
+
+    private static Object parse(Type type, String text) {
+        return parse(type, text, DateOrder.UNKNOWN);
+    }
+
+    private static Object parse(Type type, String text, DateOrder order) {
+        BlockBuilder out = type.createBlockBuilder(null, 1);
+        FieldParser.of(type, order).parse(utf8Slice(text), out);
+        return type.getObjectValue(out.build(), 0);
+    }
+}
