@@ -1,16 +1,12 @@
 package dev.weft.server.load;
 
 import com.google.common.collect.Sets;
-import dev.weft.sql.io.load.text.FolderColumns;
-import dev.weft.sql.io.load.FolderNames;
-import dev.weft.sql.io.load.TableFormats;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Streams;
 import dev.weft.server.cli.CommandException;
+import dev.weft.sql.io.load.FolderNames;
+import dev.weft.sql.io.load.TableFormats;
+import dev.weft.sql.io.load.text.FolderColumns;
 import java.io.IOException;
-import java.net.URLDecoder;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +65,8 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
 
     /** @param own the columns that every row of the file has itself */
     FolderColumns folderColumns(List<String> own) {
-        return new FolderColumns(List.copyOf(partition.keySet()), Set.copyOf(Sets.filter(partition.keySet(), own::contains)));
+        return new FolderColumns(
+                List.copyOf(partition.keySet()), Set.copyOf(Sets.filter(partition.keySet(), own::contains)));
     }
 
     private static List<Path> expand(Path argument) throws IOException {

@@ -3,7 +3,6 @@ package dev.weft.server.load;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 
 /** Files of one format and one set of columns. */

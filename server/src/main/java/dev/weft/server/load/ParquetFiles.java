@@ -1,26 +1,23 @@
 package dev.weft.server.load;
 
 import static dev.weft.server.cli.Quoting.identifier;
-import dev.weft.cluster.base.Json;
-import dev.weft.sql.io.load.text.DateOrder;
-import dev.weft.sql.io.load.text.FolderColumns;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.Quoting;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.FolderColumns;
 import io.trino.spi.connector.ColumnMetadata;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -81,7 +78,9 @@ final class ParquetFiles implements InputFiles {
     public Rows rows(TargetTable target, UploadClient upload, StatementRunner statements) {
         FolderColumns folders = files.getFirst().folderColumns(columns);
         String fields = Stream.concat(
-                        columns.stream().map(name -> identifier(name) + " " + target.types().getOrDefault(name, "")),
+                        columns.stream()
+                                .map(name ->
+                                        identifier(name) + " " + target.types().getOrDefault(name, "")),
                         folders.names().stream().map(name -> identifier(name) + " " + target.folderType(name, files)))
                 .collect(joining(", "));
         return new Rows(

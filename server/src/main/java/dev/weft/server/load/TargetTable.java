@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Quoting;
-import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.TypeGuess;
 import io.airlift.slice.Slices;

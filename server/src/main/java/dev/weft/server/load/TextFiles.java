@@ -1,12 +1,9 @@
 package dev.weft.server.load;
 
-import java.util.stream.IntStream;
-import dev.weft.sql.io.load.text.FolderColumns;
 import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
@@ -18,7 +15,7 @@ import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvSniffer;
 import dev.weft.sql.io.load.text.DateOrder;
-import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.FolderColumns;
 import dev.weft.sql.io.load.text.LineCutter;
 import dev.weft.sql.io.load.text.RecordCutter;
 import dev.weft.sql.io.load.text.TextPass;
@@ -37,9 +34,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** JSON files, or CSV files with the same header. Each is read once, so a pipe will do. The first decides how all are read. */
 final class TextFiles implements InputFiles {
@@ -158,8 +155,12 @@ final class TextFiles implements InputFiles {
             statements.query("looking for bad rows", query, row -> {
                 byte[] record = row.getBytes(4);
                 count.incrementAndGet();
-                // A record of several lines may be a row that was cut off inside its quotes, and the good rows that followed it.
-                long spanned = 1 + IntStream.range(0, record.length).filter(at -> record[at] == '\n').count();
+                // A record of several lines may be a row that was cut off inside its quotes, and the good rows that
+                // followed it.
+                long spanned = 1
+                        + IntStream.range(0, record.length)
+                                .filter(at -> record[at] == '\n')
+                                .count();
                 if (lines.addAndGet(spanned) > options.badRowsMax) {
                     throw new CommandException("more than %d rows are bad%s, so nothing was loaded. One is %s"
                             .formatted(

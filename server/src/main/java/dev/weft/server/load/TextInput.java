@@ -1,6 +1,5 @@
 package dev.weft.server.load;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -25,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
@@ -118,7 +118,8 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
     private boolean isBinary() {
         String bytes = new String(start, ISO_8859_1);
         String[] aroundQuotes = bytes.split("\"");
-        return IntStream.range(0, aroundQuotes.length).anyMatch(part -> part % 2 == 0 && aroundQuotes[part].indexOf(0) >= 0)
+        return IntStream.range(0, aroundQuotes.length)
+                        .anyMatch(part -> part % 2 == 0 && aroundQuotes[part].indexOf(0) >= 0)
                 || bytes.lines().limit(1).flatMapToInt(String::chars).anyMatch(c -> c > 1 && c < '\t');
     }
 

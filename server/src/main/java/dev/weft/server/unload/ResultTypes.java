@@ -1,12 +1,11 @@
 package dev.weft.server.unload;
 
-import io.trino.spi.type.VarcharType;
-import dev.weft.sql.io.load.text.FieldParser;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.weft.server.cli.CommandException;
+import dev.weft.sql.io.load.text.FieldParser;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
@@ -26,6 +25,7 @@ import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
 import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarbinaryType;
+import io.trino.spi.type.VarcharType;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;

@@ -1,12 +1,10 @@
 package dev.weft.server.unload;
 
-import java.util.stream.IntStream;
-import dev.weft.server.cli.CommandException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Json;
+import dev.weft.server.cli.CommandException;
 import dev.weft.server.shell.OutputFormat;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
@@ -32,6 +30,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Writes CSV or JSON Lines in the form that {@code weft load} reads. In CSV, arrays, maps and rows are JSON. */
 final class TextSink implements RowSink {
@@ -101,7 +100,8 @@ final class TextSink implements RowSink {
                                 entries.put(csvText(map.getKeyType(), key), json(map.getValueType(), element)));
                 yield entries;
             }
-            case Type _ when type.equals(ResultTypes.JSON) -> {
+            case Type _
+            when type.equals(ResultTypes.JSON) -> {
                 if (value.equals("null")) {
                     throw new CommandException("the JSON value null would be read back as NULL; unload to Parquet,"
                             + " or convert it in a --query with nullif(column, JSON 'null')");

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Takes random values of every type through {@code weft unload} and {@code weft load}, alone and inside an array, a map and a row. */
 final class RoundTripTest {
     private static final int ROWS = 25;
-    private static final List<String> BITS_OF_TEXT = List.of(
-            "a", "null", "é", "😀", "\"", "\\", ",", "\n", "\r", "\t", " ", "\0", "[", "}", ":", "'", "1.50");
+    private static final List<String> BITS_OF_TEXT =
+            List.of("a", "null", "é", "😀", "\"", "\\", ",", "\n", "\r", "\t", " ", "\0", "[", "}", ":", "'", "1.50");
 
     private final Random random = new Random(28);
 
@@ -68,8 +68,10 @@ final class RoundTripTest {
             cluster.weft("unload", schema + ".sent", file).orThrow();
             cluster.weft("load", schema + ".back", file).orThrow();
 
+            // Maps are compared by their entries, since one with the key NaN differs even from itself.
             String differing = IntStream.range(0, columns.size())
-                    .mapToObj(index -> "count_if(s.c%1$d IS DISTINCT FROM b.c%1$d)".formatted(index))
+                    .mapToObj(index -> "count_if(%2$s(s.c%1$d) IS DISTINCT FROM %2$s(b.c%1$d))"
+                            .formatted(index, columns.get(index).contains("MAP") ? "map_entries" : ""))
                     .collect(joining(", "));
             List<Object> counts = sql.rows("SELECT %s FROM sent s FULL JOIN back b ON s.id = b.id".formatted(differing))
                     .getFirst();

@@ -1,5 +1,6 @@
 package dev.weft.acceptance.lake;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -355,6 +357,32 @@ final class OtherPeoplesFilesTest {
 
             assertThatThrownBy(slow::join).hasMessageContaining("Nothing was changed");
             assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    @Test
+    void aCreationThatFailsLeavesItsFolderFreeForTheNext() throws IOException {
+        try (var lake = Warehouse.attach("failing", "iceberg", "disk")) {
+            var slow = heldAfterWriting(lake, "CREATE OR REPLACE TABLE %s.main.t AS".formatted(lake.name()));
+            Object query = sql.value(
+                    "SELECT query_id FROM system.runtime.queries WHERE query LIKE 'CREATE OR%' AND state = 'RUNNING'");
+            lake.write("t/data/%s-%s.parquet".formatted(query, UUID.randomUUID()), "of a task that has finished");
+            sql.execute("CALL system.runtime.kill_query('%s', 'enough')".formatted(query));
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("enough");
+            Await.until("its files are gone", () -> lake.files().isEmpty());
+            lake.execute("CREATE OR REPLACE TABLE t AS SELECT 1 x");
+        }
+    }
+
+    @Test
+    void anIcebergFileWithADamagedTextIsRefused() throws IOException {
+        try (var lake = Warehouse.attach("rotten", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t WITH (compression_codec = 'NONE') AS SELECT 'caffe' v");
+            Path file = filesIn(lake.folder().resolve("t/data")).getFirst();
+            Files.writeString(file, Files.readString(file, ISO_8859_1).replace("caffe", "caffé"), ISO_8859_1);
+            lake.refuses("TABLE t", "text that is not UTF-8");
         }
     }
 

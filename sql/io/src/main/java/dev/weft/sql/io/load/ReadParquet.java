@@ -1,26 +1,20 @@
 package dev.weft.sql.io.load;
 
-import dev.weft.sql.spi.function.Arguments;
 import static io.airlift.slice.Slices.utf8Slice;
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
-import java.util.stream.IntStream;
-import io.trino.spi.type.Type;
-import io.trino.spi.function.table.Descriptor;
+
+import com.google.common.base.Throwables;
+import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ColumnConversion;
-import io.trino.spi.block.Block;
-import io.trino.spi.block.BlockBuilder;
-import io.trino.spi.block.RunLengthEncodedBlock;
+import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.ValueChecks;
 import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.io.load.text.FolderColumns;
 import dev.weft.sql.io.load.text.TextException;
 import dev.weft.sql.io.load.text.TextReader;
-import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
-
-import com.google.common.base.Throwables;
-import dev.weft.cluster.base.Json;
-import dev.weft.sql.io.load.parquet.ForeignParquet;
-import dev.weft.sql.io.load.parquet.ValueChecks;
+import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.store.Store;
@@ -28,6 +22,9 @@ import dev.weft.store.StoreException;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
@@ -35,12 +32,15 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * {@code read_parquet_upload(upload, folders, date_order, columns => DESCRIPTOR(...))}: the rows of files that share one schema, a row
@@ -78,8 +78,10 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
         List<ColumnMetadata> own = columns(first);
         List<Descriptor.Field> wanted = columns(arguments);
         String folders = text(arguments, "FOLDERS");
-        if (wanted.size() != own.size() + Json.read(folders, FolderColumns.class).names().size()) {
-            throw new TrinoException(GENERIC_USER_ERROR, "COLUMNS must name the columns of the files and their folders");
+        if (wanted.size()
+                != own.size() + Json.read(folders, FolderColumns.class).names().size()) {
+            throw new TrinoException(
+                    GENERIC_USER_ERROR, "COLUMNS must name the columns of the files and their folders");
         }
         var handle = new Handle(
                 upload,
@@ -166,7 +168,8 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
 
     /** A folder's value is read as a field of CSV would be. */
     private static List<Block> folderValues(Handle handle, StagedFile file, int firstColumn) {
-        Map<String, String> values = Json.read(handle.folders(), FolderColumns.class).values(file.partition());
+        Map<String, String> values =
+                Json.read(handle.folders(), FolderColumns.class).values(file.partition());
         DateOrder order = DateOrder.valueOf(handle.dateOrder());
         List<Block> blocks = new ArrayList<>();
         for (int column = firstColumn; column < handle.names().size(); column++) {

@@ -1,10 +1,5 @@
 package dev.weft.sql.io.load;
 
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import dev.weft.sql.io.load.text.FieldParser;
-import dev.weft.sql.io.load.text.FolderRows;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -12,6 +7,8 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.CsvRows;
+import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.FolderRows;
 import dev.weft.sql.io.load.text.JsonRows;
 import dev.weft.sql.io.load.text.TextPass;
 import dev.weft.sql.io.load.text.TextReader;
@@ -27,15 +24,16 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
-import io.trino.spi.function.table.DescriptorArgument;
-import io.trino.spi.function.table.DescriptorArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * {@code read_text_upload(upload, pass, columns => DESCRIPTOR(...))} reads CSV or JSON Lines. The pass is a {@link TextPass}
@@ -52,10 +50,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
         super(
                 "read_text_upload",
                 Handle.class,
-                List.of(
-                        textArgument("UPLOAD"),
-                        textArgument("PASS"),
-                        columnsArgument()),
+                List.of(textArgument("UPLOAD"), textArgument("PASS"), columnsArgument()),
                 store,
                 uploads);
     }

@@ -1,7 +1,5 @@
 package dev.weft.sql.io.load;
 
-import io.trino.spi.function.table.DescriptorArgument;
-import io.trino.spi.function.table.DescriptorArgumentSpecification;
 import static io.trino.spi.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -10,26 +8,20 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.TableFunction;
-import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
-import io.trino.spi.block.Block;
-import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
+import io.trino.spi.function.table.DescriptorArgument;
+import io.trino.spi.function.table.DescriptorArgumentSpecification;
 import io.trino.spi.function.table.ReturnTypeSpecification.GenericTable;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
-import io.trino.spi.type.ArrayType;
-import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** A table function over the pieces of an upload. */
 abstract class UploadFunction<H extends ConnectorTableFunctionHandle> extends TableFunction<H> {

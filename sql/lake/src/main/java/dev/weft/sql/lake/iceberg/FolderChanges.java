@@ -7,9 +7,13 @@ import dev.weft.sql.spi.Overlay;
 import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableProperties;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -64,9 +68,19 @@ final class FolderChanges {
             .flatMap(Set::stream)
             .collect(Collectors.toUnmodifiableSet());
 
-    private FolderChanges() {}
+    private final LakeFolder folder;
 
-    static ConnectorMetadata guard(LakeFolder folder, ConnectorMetadata metadata) {
+    /** The creation of a table that this transaction has begun, and has not tried to commit. */
+    private final AtomicReference<Creation> unfinished = new AtomicReference<>();
+
+    private record Creation(TableFolder home, String query) {}
+
+    /** @param folder in which one transaction makes its changes */
+    FolderChanges(LakeFolder folder) {
+        this.folder = folder;
+    }
+
+    ConnectorMetadata guard(ConnectorMetadata metadata) {
         return SafeOperations.only(ALL, Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
             // The connector would delete whatever the table's metadata names, and then the whole folder.
             if (method.getName().equals(DROP)) {
@@ -74,7 +88,10 @@ final class FolderChanges {
                 return null;
             }
             if (CREATIONS.contains(method.getName())) {
-                checkCanCreate(folder, (ConnectorTableMetadata) arguments[1]);
+                TableFolder home = checkCanCreate((ConnectorTableMetadata) arguments[1]);
+                unfinished.set(new Creation(home, ((ConnectorSession) arguments[0]).getQueryId()));
+            } else if (method.getName().equals("finishCreateTable") && unfinished.getAndSet(null) == null) {
+                throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended");
             } else if (CHANGES_TO_A_TABLE.contains(method.getName())) {
                 Stream.of(arguments)
                         .filter(IcebergTableHandle.class::isInstance)
@@ -84,10 +101,19 @@ final class FolderChanges {
         }));
     }
 
-    private static void checkCanCreate(LakeFolder folder, ConnectorTableMetadata table) {
+    /** Deletes the data files of a creation that failed, since they would keep the next one out of the folder. */
+    void abandon() {
+        Creation creation = unfinished.getAndSet(null);
+        if (creation != null) {
+            creation.home().deleteDataOf(creation.query());
+        }
+    }
+
+    private TableFolder checkCanCreate(ConnectorTableMetadata table) {
         var home = new TableFolder(folder, folder.locateNew(table.getTable().getTableName()));
         IcebergTableProperties.getDataLocation(table.getProperties()).ifPresent(home::checkIsDataFolder);
         home.checkCanBeCreated();
+        return home;
     }
 
     private static String nameOf(Object handle) {

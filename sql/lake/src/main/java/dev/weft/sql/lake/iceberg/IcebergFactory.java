@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
 import com.google.inject.util.Modules;
+import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.StorageSettings;
@@ -16,28 +17,43 @@ import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
 import io.trino.metastore.HiveMetastoreFactory;
 import io.trino.metastore.RawHiveMetastoreFactory;
+import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergConnectorFactory;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
+import io.trino.plugin.iceberg.IcebergSplit;
 import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
 import io.trino.plugin.iceberg.catalog.hms.TrinoHiveCatalogFactory;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorContext;
 import io.trino.spi.connector.ConnectorFactory;
 import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.ConnectorPageSourceProvider;
+import io.trino.spi.connector.ConnectorPageSourceProviderFactory;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorSplit;
+import io.trino.spi.connector.ConnectorTableCredentials;
+import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.TableProcedureMetadata;
 import io.trino.spi.procedure.Procedure;
+import io.trino.spi.transaction.IsolationLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Trino's Iceberg connector, over a folder or over a catalog service. */
 public final class IcebergFactory implements ConnectorFactory {
@@ -70,7 +86,7 @@ public final class IcebergFactory implements ConnectorFactory {
         settings.put("iceberg.unique-table-location", "false");
         Connector connector = IcebergConnectorFactory.createConnector(
                 catalog, settings, context, storage(folder), Optional.of(new IcebergHiveMetastoreModule()));
-        return Overlay.of(Connector.class, connector, new OverFolder(connector, folder));
+        return Overlay.of(Connector.class, connector, new OverFolder(connector, folder, new ConcurrentHashMap<>()));
     }
 
     private static Module storage(LakeFolder folder) {
@@ -102,16 +118,43 @@ public final class IcebergFactory implements ConnectorFactory {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> switch (method.getName()) {
             case "listFiles" ->
                 LakeFolder.iterate(new TableFolder(folder, (Location) arguments[0]).filesOfIcebergWriters());
-            case "newInputFile", "newOutputFile", "deleteFile", "deleteFiles", "toString" ->
+            case "newInputFile", "newOutputFile", "deleteFile", "deleteFiles", "toString", "hashCode", "equals" ->
                 Overlay.call(folder.files(), method, arguments);
             default -> throw FolderMetastore.unsupported();
         });
     }
 
-    private record OverFolder(Connector base, LakeFolder folder) implements Connector {
+    private record OverFolder(Connector base, LakeFolder folder, Map<ConnectorTransactionHandle, FolderChanges> open)
+            implements Connector {
+        @Override
+        public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
+            ConnectorTransactionHandle transaction = base.beginTransaction(level, readOnly, autoCommit);
+            open.put(transaction, new FolderChanges(folder));
+            return transaction;
+        }
+
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return FolderChanges.guard(folder, base.getMetadata(session, transaction));
+            return Objects.requireNonNull(open.get(transaction), "The statement has ended")
+                    .guard(base.getMetadata(session, transaction));
+        }
+
+        @Override
+        public void commit(ConnectorTransactionHandle transaction) {
+            open.remove(transaction);
+            base.commit(transaction);
+        }
+
+        @Override
+        public void rollback(ConnectorTransactionHandle transaction) {
+            Optional<FolderChanges> changes = Optional.ofNullable(open.remove(transaction));
+            base.rollback(transaction);
+            changes.ifPresent(FolderChanges::abandon);
+        }
+
+        @Override
+        public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
+            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider());
         }
 
         @Override
@@ -132,6 +175,37 @@ public final class IcebergFactory implements ConnectorFactory {
         public void shutdown() {
             base.shutdown();
             folder.close();
+        }
+    }
+
+    private record ValueChecking(ConnectorPageSourceProvider base) implements ConnectorPageSourceProvider {
+        @Override
+        public ConnectorPageSource createPageSource(
+                ConnectorTransactionHandle transaction,
+                ConnectorSession session,
+                ConnectorSplit split,
+                ConnectorTableHandle table,
+                Optional<ConnectorTableCredentials> credentials,
+                List<ColumnHandle> columns,
+                DynamicFilter filter,
+                MemoryContext memory) {
+            ConnectorPageSource source =
+                    base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
+            if (!(split instanceof IcebergSplit file)) {
+                return source;
+            }
+            return CheckedValues.of(
+                    file.path(),
+                    columns.stream()
+                            .map(IcebergColumnHandle.class::cast)
+                            .map(column -> new ColumnMetadata(column.getName(), column.getType()))
+                            .toList(),
+                    source);
+        }
+
+        @Override
+        public long getMemoryUsage() {
+            return base.getMemoryUsage();
         }
     }
 }

@@ -193,6 +193,19 @@ record TableFolder(LakeFolder catalog, Location location) {
         });
     }
 
+    /** A file that stays harms no table, so a failure is only logged. */
+    void deleteDataOf(String query) {
+        try {
+            catalog.files()
+                    .deleteFiles(filesOfIcebergWriters().stream()
+                            .map(FileEntry::location)
+                            .filter(file -> file.fileName().contains(query + "-"))
+                            .toList());
+        } catch (IOException | TrinoException e) {
+            Logger.get(TableFolder.class).warn("Cannot delete unfinished files in %s: %s", location, e.getMessage());
+        }
+    }
+
     private void deleteRemains(Set<String> named) throws IOException {
         List<Location> files = new ArrayList<>();
         catalog.walk(location, (path, entry) -> {

@@ -2,16 +2,15 @@ package dev.weft.sql.lake.parquet;
 
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
-import com.google.common.reflect.Reflection;
-import dev.weft.sql.io.load.parquet.ValueChecks;
+import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.LakeFolder;
-import dev.weft.sql.spi.Overlay;
 import io.trino.filesystem.Location;
 import io.trino.metastore.HiveType;
 import io.trino.plugin.hive.HiveColumnHandle;
 import io.trino.plugin.hive.HiveSplit;
 import io.trino.plugin.hive.HiveTableHandle;
 import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorPageSourceProvider;
 import io.trino.spi.connector.ConnectorSession;
@@ -21,7 +20,6 @@ import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.DynamicFilter;
 import io.trino.spi.connector.MemoryContext;
-import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,15 +45,12 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         List<HiveColumnHandle> read =
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
         checkFile(part, (HiveTableHandle) table, read);
-        ConnectorPageSource source =
-                hive.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
-        return Reflection.newProxy(ConnectorPageSource.class, (_, method, arguments) -> {
-            Object result = Overlay.call(source, method, arguments);
-            if (result instanceof SourcePage page) {
-                checkValues(part, read, page);
-            }
-            return result;
-        });
+        return CheckedValues.of(
+                part.getPath(),
+                read.stream()
+                        .map(column -> new ColumnMetadata(column.getName(), column.getType()))
+                        .toList(),
+                hive.createPageSource(transaction, session, split, table, credentials, columns, filter, memory));
     }
 
     private void checkFile(HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read) {
@@ -75,16 +70,5 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
             file.compareChecksums(names::contains, part.getStart(), part.getStart() + part.getLength());
             return null;
         });
-    }
-
-    private static void checkValues(HiveSplit part, List<HiveColumnHandle> columns, SourcePage page) {
-        for (int channel = 0; channel < columns.size(); channel++) {
-            HiveColumnHandle column = columns.get(channel);
-            try {
-                ValueChecks.check(column.getName(), column.getType(), page.getBlock(channel));
-            } catch (IllegalArgumentException e) {
-                throw refusal(part.getPath() + " cannot be read as Parquet: " + e.getMessage());
-            }
-        }
     }
 }

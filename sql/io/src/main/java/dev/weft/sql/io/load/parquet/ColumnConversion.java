@@ -111,12 +111,15 @@ public final class ColumnConversion {
             return new Step(to, Optional.of((values, at, out) -> parser.parse(from.getSlice(values, at), out)));
         }
         // INSERT matches the fields of a row by position, and takes a time without a zone to be in the client's zone.
-        boolean nested = !StoredType.parts(from).isEmpty() || !StoredType.parts(to).isEmpty();
+        boolean nested =
+                !StoredType.parts(from).isEmpty() || !StoredType.parts(to).isEmpty();
         if (hasZone(from) != hasZone(to)
                 || nested && !from.getBaseName().equals(to.getBaseName())
-                || from instanceof RowType row && !FieldParser.fieldNames(row).equals(FieldParser.fieldNames((RowType) to))) {
-            throw new IllegalArgumentException("the column %s is %s in the file, but %s in the table; load into a new table, and convert it with SQL"
-                    .formatted(column, inFile.getDisplayName(), inTable.getDisplayName()));
+                || from instanceof RowType row
+                        && !FieldParser.fieldNames(row).equals(FieldParser.fieldNames((RowType) to))) {
+            throw new IllegalArgumentException(
+                    "the column %s is %s in the file, but %s in the table; load into a new table, and convert it with SQL"
+                            .formatted(column, inFile.getDisplayName(), inTable.getDisplayName()));
         }
         if (nested) {
             return nested(from, to);
@@ -203,8 +206,12 @@ public final class ColumnConversion {
             case DoubleType _ -> type.getDouble(values, at) % 1 == 0;
             case RealType real -> real.getFloat(values, at) % 1 == 0;
             case DecimalType decimal ->
-                Decimals.readBigDecimal(decimal, values, at).stripTrailingZeros().scale() <= 0;
-            case TimestampType time when time.isShort() -> type.getLong(values, at) % Timestamps.MICROSECONDS_PER_DAY == 0;
+                Decimals.readBigDecimal(decimal, values, at)
+                                .stripTrailingZeros()
+                                .scale()
+                        <= 0;
+            case TimestampType time
+            when time.isShort() -> type.getLong(values, at) % Timestamps.MICROSECONDS_PER_DAY == 0;
             case TimestampType _ -> {
                 var time = (LongTimestamp) type.getObject(values, at);
                 yield time.getEpochMicros() % Timestamps.MICROSECONDS_PER_DAY == 0 && time.getPicosOfMicro() == 0;

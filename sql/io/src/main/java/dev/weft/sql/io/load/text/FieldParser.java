@@ -1,52 +1,41 @@
 package dev.weft.sql.io.load.text;
 
-import java.util.ArrayList;
-import java.util.Locale;
-import io.trino.spi.type.NumberType;
-import io.trino.spi.type.TrinoNumber;
-import io.trino.spi.type.TimeType;
-import io.trino.spi.type.TimeWithTimeZoneType;
-import io.trino.spi.type.UuidType;
-import io.trino.spi.type.CharType;
-import io.trino.spi.type.Chars;
-import io.trino.spi.type.MapType;
-import io.trino.spi.type.RowType;
-import io.trino.spi.type.StandardTypes;
-import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
-import static io.trino.spi.type.TimeZoneKey.getTimeZoneKey;
-
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
-import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.CharType;
+import io.trino.spi.type.Chars;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.IntegerType;
-import io.trino.spi.type.LongTimestamp;
-import io.trino.spi.type.LongTimestampWithTimeZone;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.NumberType;
 import io.trino.spi.type.RealType;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.SmallintType;
+import io.trino.spi.type.StandardTypes;
+import io.trino.spi.type.TimeType;
+import io.trino.spi.type.TimeWithTimeZoneType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
-import io.trino.spi.type.Timestamps;
 import io.trino.spi.type.TinyintType;
+import io.trino.spi.type.TrinoNumber;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarbinaryType;
 import io.trino.spi.type.VarcharType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Locale;
 
 /** Reads one field as a value of one type, rounding as a cast would. Text that is no such value makes it throw. */
 @FunctionalInterface
@@ -66,7 +55,8 @@ public interface FieldParser {
             case TimeType time -> (text, out) -> TimeParsers.time(time, word(text), out);
             case TimeWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTime(time, word(text), out);
             case TimestampType time -> (text, out) -> TimeParsers.timestamp(time, word(text), order, out);
-            case TimestampWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
+            case TimestampWithTimeZoneType time ->
+                (text, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
             case UuidType _ ->
                 (text, out) -> type.writeSlice(out, UuidType.javaUuidToTrinoUuid(ValueSyntax.uuid(word(text))));
             case CharType padded -> (text, out) -> writePadded(padded, text, out);
@@ -99,8 +89,10 @@ public interface FieldParser {
         return switch (type.getBaseName()) {
             case StandardTypes.JSON -> (text, out) -> type.writeSlice(out, ValueSyntax.json(text));
             case StandardTypes.IPADDRESS -> (text, out) -> type.writeSlice(out, ValueSyntax.address(word(text)));
-            case StandardTypes.INTERVAL_DAY_TO_SECOND -> (text, out) -> type.writeLong(out, TimeParsers.millis(word(text)));
-            case StandardTypes.INTERVAL_YEAR_TO_MONTH -> (text, out) -> type.writeLong(out, TimeParsers.months(word(text)));
+            case StandardTypes.INTERVAL_DAY_TO_SECOND ->
+                (text, out) -> type.writeLong(out, TimeParsers.millis(word(text)));
+            case StandardTypes.INTERVAL_YEAR_TO_MONTH ->
+                (text, out) -> type.writeLong(out, TimeParsers.months(word(text)));
             default ->
                 (_, _) -> {
                     throw new IllegalArgumentException();

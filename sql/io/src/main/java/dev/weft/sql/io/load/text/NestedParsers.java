@@ -4,19 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.airlift.slice.Slice;
 import io.trino.spi.block.ArrayBlockBuilder;
-import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.MapBlockBuilder;
 import io.trino.spi.block.RowBlockBuilder;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Reads arrays, maps and rows that are written as JSON. A value inside them is kept or refused just as a column's value is. */
 final class NestedParsers {

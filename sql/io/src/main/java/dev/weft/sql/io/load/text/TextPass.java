@@ -1,7 +1,6 @@
 package dev.weft.sql.io.load.text;
 
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One reading of the uploaded text, as the client asks for it.

@@ -51,7 +51,8 @@ final class TimeParsers {
             }
             Matcher parts = PICOSECONDS.matcher(iso);
             return parts.matches()
-                    ? new Spelled(parts.group(1) + parts.group(3), Integer.parseInt(Strings.padEnd(parts.group(2), 3, '0')))
+                    ? new Spelled(
+                            parts.group(1) + parts.group(3), Integer.parseInt(Strings.padEnd(parts.group(2), 3, '0')))
                     : new Spelled(iso, 0);
         }
 

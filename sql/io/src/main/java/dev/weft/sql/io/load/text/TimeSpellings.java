@@ -58,8 +58,7 @@ final class TimeSpellings {
 
     /** Whether the text would be a date if the order of day and month were known. */
     static boolean needsOrder(String text) {
-        return text.length() <= LENGTH_MAX
-                && (DAY_FIRST.matcher(text).matches() || isMonthFirst(DOTTED, text));
+        return text.length() <= LENGTH_MAX && (DAY_FIRST.matcher(text).matches() || isMonthFirst(DOTTED, text));
     }
 
     /** Whether the text is in ISO 8601 already, as in nearly all files. This check needs no regular expression. */

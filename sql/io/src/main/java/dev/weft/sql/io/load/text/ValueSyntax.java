@@ -1,13 +1,5 @@
 package dev.weft.sql.io.load.text;
 
-import java.util.Map;
-import java.util.UUID;
-import java.nio.ByteBuffer;
-import com.google.common.net.InetAddresses;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
@@ -15,13 +7,20 @@ import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.NumberInput;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.net.InetAddresses;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZonedDateTime;
@@ -32,22 +31,28 @@ import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
 
 /** How values are spelled. Each method throws some unchecked exception for text that is no such value. */
 final class ValueSyntax {
     private static final int DATE_LENGTH = "2026-01-01".length();
     private static final int DIGITS_MAX = 1000;
     private static final JsonFactory JSON = new JsonFactory();
+
+    /** The longest array. Two bytes of text make an element, and each element is an object of 32 bytes. */
+    private static final int ELEMENTS_MAX = 1 << 20;
+
     private static final JsonMapper CANONICAL = JsonMapper.builder(JsonFactory.builder()
                     .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxTokenCount(2L * ELEMENTS_MAX)
+                            .build())
                     .build())
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .build();
-
-    /** The longest array. Two bytes of text make an element, and each element is an object of 32 bytes. */
-    private static final int ELEMENTS_MAX = 1 << 20;
 
     private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
             .append(ISO_LOCAL_DATE)
@@ -177,7 +182,11 @@ final class ValueSyntax {
         byte[] address = InetAddresses.forString(text).getAddress();
         return Slices.wrappedBuffer(
                 address.length == 4
-                        ? ByteBuffer.allocate(16).putLong(0).putInt(0xffff).put(address).array()
+                        ? ByteBuffer.allocate(16)
+                                .putLong(0)
+                                .putInt(0xffff)
+                                .put(address)
+                                .array()
                         : address);
     }
 
