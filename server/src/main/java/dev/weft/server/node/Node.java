@@ -75,7 +75,7 @@ final class Node implements AutoCloseable {
                 resources.trainingBytes(),
                 settings.directory().resolve("spill")));
         extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
-        extensions.add(new ModelFiles(cluster, store, feed.feeds(), access));
+        extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
         extensions.add(own(new BackupExtension(cluster, store, access)));

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  *     encoding from before spools were sparse, whose model keeps the shuffle of that time
  * @param reports what the fitting found in each column; none for a model that is older than these
  * @param sampleWeight the column that says how much each row counts in the loss
+ * @param repeatsRows whether rows repeat so much that a holdout must treat each copy as a row of its own. It is false for a
+ *     model that is older than this rule
  */
 public record Encoding(
         List<Feature> features,
@@ -31,7 +33,8 @@ public record Encoding(
         Optional<Holdout> holdout,
         int exampleBytes,
         List<ColumnReport> reports,
-        Optional<String> sampleWeight) {
+        Optional<String> sampleWeight,
+        boolean repeatsRows) {
     /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -57,7 +60,22 @@ public record Encoding(
 
     public Encoding holdingOut(Optional<Holdout> split) {
         return new Encoding(
-                features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports, sampleWeight);
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                split,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                repeatsRows);
+    }
+
+    /** Whether some copies of a row may be held out while the others are trained on. */
+    public boolean dividesCopies() {
+        return repeatsRows && holdout.isPresent();
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -153,7 +171,8 @@ public record Encoding(
                 holdout,
                 exampleBytes,
                 other.reports,
-                sampleWeight);
+                sampleWeight,
+                repeatsRows);
     }
 
     private List<String> outline() {

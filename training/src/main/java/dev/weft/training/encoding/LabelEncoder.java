@@ -16,6 +16,7 @@ public final class LabelEncoder {
 
     private final int column;
     private final boolean regression;
+    private final boolean numeric;
     private final Optional<Feature.Scaling> scaling;
     private final Map<String, Integer> classes;
     /**
@@ -28,6 +29,7 @@ public final class LabelEncoder {
         check(target, columns);
         column = SourceColumn.positionOf(target.column(), columns);
         regression = target instanceof PredictionTarget.Quantity;
+        numeric = columns.get(column).kind() == SourceColumn.Kind.NUMBER;
         scaling = target instanceof PredictionTarget.Quantity quantity ? quantity.scaling() : Optional.empty();
         classes = target instanceof PredictionTarget.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
         byNumber = new double
@@ -66,7 +68,10 @@ public final class LabelEncoder {
             return Float.isFinite((float) quantity) ? quantity : Double.NaN;
         }
         double number = byNumber.length > 0 ? labels.number(row) : -1;
-        return number >= 0 && number < byNumber.length ? byNumber[(int) number] : positionOf(labels.text(row));
+        double position =
+                number >= 0 && number < byNumber.length ? byNumber[(int) number] : positionOf(labels.text(row));
+        // NaN and the infinities count as NULL, except in an older model that has them among its classes.
+        return position == UNKNOWN_CLASS && numeric && !Double.isFinite(labels.number(row)) ? Double.NaN : position;
     }
 
     private double positionOf(String label) {

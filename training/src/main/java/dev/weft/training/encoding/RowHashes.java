@@ -3,11 +3,32 @@ package dev.weft.training.encoding;
 import static dev.weft.tensor.SplitMix.STEP;
 import static dev.weft.tensor.SplitMix.mix;
 
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+
 /** The hash by which rows are shuffled and sampled. Changing it changes every model's batches. */
 public final class RowHashes {
     private RowHashes() {}
 
     public static long combine(long hash, long value) {
         return mix(mix(hash + STEP) ^ value);
+    }
+
+    /** The hash of each row's values. Different rows can share one, so it may place rows but must not merge them. */
+    public static long[] ofEach(RowPage page) {
+        long[] contents = new long[page.size()];
+        long[] hashes = new long[page.size()];
+        for (Cells column : page.columns()) {
+            column.hashes(hashes);
+            for (int row = 0; row < contents.length; row++) {
+                contents[row] = combine(contents[row], hashes[row]);
+            }
+        }
+        return contents;
+    }
+
+    /** A cryptographic hash of a row that has been written out, by which rows may be taken for copies. */
+    public static long digest(ByteBuffer row) {
+        return Hashing.sha256().hashBytes(row).asLong();
     }
 }

@@ -29,16 +29,22 @@ final class DesignOptions {
                 values.choice("normalization", Normalization.class)
                         .orElse(residual ? Normalization.LAYER : Normalization.NONE),
                 values.choice("initial_weights", InitialWeights.class).orElse(InitialWeights.AUTO),
-                values.number("quantile", share -> share > 0 && share < 1, "above 0 and below 1")
-                        .orElse(0.0));
+                quantile(values));
         if (residual && design.blockEnds(hidden).isEmpty()) {
             throw invalid(
                     "Option 'residual' needs a block that ends as wide as it starts, as in hidden = ARRAY[256, 512, 256]");
         }
-        if (design.quantile() > 0 && values.choice("task", Task.class).orElse(null) != Task.REGRESSION) {
+        return design;
+    }
+
+    /** What a regression estimates, or 0 for the mean. */
+    static double quantile(OptionValues values) {
+        double quantile = values.number("quantile", share -> share > 0 && share < 1, "above 0 and below 1")
+                .orElse(0.0);
+        if (quantile > 0 && values.choice("task", Task.class).orElse(null) != Task.REGRESSION) {
             throw invalid("Option 'quantile' needs task = 'regression'");
         }
-        return design;
+        return quantile;
     }
 
     /** Adds the design's options, except those that a plain network has too. */

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A model's record in the catalog. With the store, it is all that a node needs to run the model's program.
@@ -91,12 +92,18 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 inputs.labelWidth(),
                 options().seed(),
                 Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()),
-                inputs.extra());
+                inputs.extra(),
+                definition.evenTies());
         return new BoundPrograms.Text(
                 definition.program(),
                 signature,
                 options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT),
                 options().precision());
+    }
+
+    /** The families of state that the optimizer adds to the program's own. */
+    public Set<String> optimizerState() {
+        return BoundPrograms.optimizerStateOf(text());
     }
 
     public Encoding encoding(Store store) {

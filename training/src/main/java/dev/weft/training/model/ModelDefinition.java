@@ -14,8 +14,11 @@ import java.util.Optional;
  *
  * @param program the text after {@code USING RECURSIVE}, as it was written or as the options expanded to it
  * @param transform the select list that derives the model's columns from those of its query, in training and in scoring
+ * @param evenTies whether all tables that tie for the maximum of a union get equal shares of its gradient. A model that is older
+ *     than this rule goes on to share it out in pairs
  */
-public record ModelDefinition(ModelOptions options, SourceQuery source, String program, Optional<String> transform) {
+public record ModelDefinition(
+        ModelOptions options, SourceQuery source, String program, Optional<String> transform, boolean evenTies) {
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
         Map<String, Object> given = new LinkedHashMap<>(options);
         if (ownProgram.isPresent()) {
@@ -27,11 +30,11 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
         }
         ModelOptions checked = ModelOptions.from(given, ownProgram.isPresent());
         return new ModelDefinition(
-                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty());
+                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty(), true);
     }
 
     public ModelDefinition transforming(Optional<String> selectList) {
-        return new ModelDefinition(options, source, program, selectList);
+        return new ModelDefinition(options, source, program, selectList, evenTies);
     }
 
     /**
@@ -60,12 +63,13 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
                 || (altered.network().equals(options.network())
                         && altered.optimization().equals(options.optimization()));
         return new ModelDefinition(
-                altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform);
+                altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform, evenTies);
     }
 
     /** The same model, as if it had been created with a text of its own that means the same as its program. */
     public ModelDefinition writtenAs(String text) {
-        return new ModelDefinition(options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text, transform);
+        return new ModelDefinition(
+                options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text, transform, evenTies);
     }
 
     private static void refuseOptimizerOptions(Map<String, Object> given) {
@@ -79,8 +83,7 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
 
     /** The same definition, whose query runs with another user's rights. */
     public ModelDefinition ownedBy(String user) {
-        return new ModelDefinition(
-                options, new SourceQuery(source.sql(), source.catalog(), source.schema(), user), program, transform);
+        return new ModelDefinition(options, source.runAs(user), program, transform, evenTies);
     }
 
     /** The query that a job runs: the model's own, without the rows that a holdout's condition picks, and then transformed. */

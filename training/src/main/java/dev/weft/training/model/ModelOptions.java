@@ -31,6 +31,7 @@ import java.util.SortedMap;
  * @param optimization empty if the program has no MINIMIZE clause
  * @param boundedDates the opposite of {@code extrapolate_dates}, so that it is false for a model that is older than the option
  * @param geometry as {@link Geometry} reads it
+ * @param ownQuantile what a program of the model's own estimates, or 0 for the mean. Only the measures of the model use it
  */
 public record ModelOptions(
         Optional<String> label,
@@ -51,7 +52,8 @@ public record ModelOptions(
         PublishingOptions publishing,
         String geometry,
         Precision precision,
-        Optional<String> sampleWeight) {
+        Optional<String> sampleWeight,
+        double ownQuantile) {
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
@@ -149,9 +151,10 @@ public record ModelOptions(
                 PublishingOptions.from(values),
                 geometry(values.text("geometry").orElse("")),
                 values.choice("precision", Precision.class).orElse(Precision.FLOAT32),
-                values.text("sample_weight"));
+                values.text("sample_weight"),
+                ownProgram ? DesignOptions.quantile(values) : 0);
         for (String name : OF_THE_NETWORK) {
-            if (ownProgram && values.has(name)) {
+            if (ownProgram && values.has(name) && !name.equals("quantile")) {
                 throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
             }
         }
@@ -199,6 +202,9 @@ public record ModelOptions(
             values.put("activation", nameOf(shape.activation));
             DesignOptions.addTo(values, shape.design);
         });
+        if (ownQuantile > 0) {
+            values.put("quantile", ownQuantile);
+        }
         optimization.ifPresent(settings -> OptimizerOptions.addTo(values, settings));
         network.ifPresent(shape -> values.put("dropout", shape.dropout));
         values.put("learning_rate", learningRate);
@@ -257,12 +263,13 @@ public record ModelOptions(
                 publishing,
                 geometry,
                 precision,
-                sampleWeight);
+                sampleWeight,
+                quantile());
     }
 
     /** What a regression estimates, or 0 for the mean. */
     public double quantile() {
-        return network.map(shape -> shape.design.quantile()).orElse(0.0);
+        return network.map(shape -> shape.design.quantile()).orElse(ownQuantile);
     }
 
     public Optional<Holdout> holdout() {

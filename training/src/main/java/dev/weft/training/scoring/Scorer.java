@@ -49,11 +49,19 @@ public final class Scorer {
     private final int chunkRows;
     private final int width;
     private final long briefRows;
+    private volatile Optional<Boolean> logits;
 
-    Scorer(Program program, long version, Encoding encoding, Function<ForwardPass, VersionWeights> weights) {
+    /** @param standardNetwork whether the program is that, whose classifiers predict probabilities */
+    Scorer(
+            Program program,
+            boolean standardNetwork,
+            long version,
+            Encoding encoding,
+            Function<ForwardPass, VersionWeights> weights) {
         this.program = program;
         this.version = version;
         this.encoding = encoding;
+        this.logits = standardNetwork ? Optional.of(false) : Optional.empty();
         ForwardPass smallest = forward(CHUNK_ROWS_MIN);
         this.weights = weights.apply(smallest);
         chunkRows = Integer.highestOneBit(
@@ -88,6 +96,35 @@ public final class Scorer {
         return encoding.target().filter(target -> target.width() == width);
     }
 
+    /**
+     * Whether the version is a classifier that predicts logits. One row cannot show that, since logits may happen to sum to 1,
+     * so it is decided once, by what the version makes of some made-up rows.
+     */
+    public boolean predictsLogits() {
+        if (logits.isEmpty()) {
+            logits = Optional.of(target().orElse(null) instanceof PredictionTarget.Classes && missesOneOnTrialRows());
+        }
+        return logits.get();
+    }
+
+    private boolean missesOneOnTrialRows() {
+        boolean[] missed = {false};
+        forward(CHUNK_ROWS_MIN).run(weights, version + 1, new TrialRows(), result -> {
+            double[] values = new double[width];
+            for (int row = 0; row < result.rows(); row++) {
+                copyRow(result, row, values);
+                missed[0] |= Probabilities.missesOne(values);
+            }
+        });
+        return missed[0];
+    }
+
+    private static void copyRow(Matrix result, int row, double[] into) {
+        for (int col = 0; col < into.length; col++) {
+            into[col] = result.get(row, col);
+        }
+    }
+
     /** Predicts every row, in order. An interrupt ends it early. */
     public void score(FeatureEncoder encoder, RowPage rowPage, Predictions predictions) {
         score(encoder, rowPage, IntStream.range(0, rowPage.size()).toArray(), predictions);
@@ -95,6 +132,7 @@ public final class Scorer {
 
     /** Predicts some of a page's rows. A prediction is reported under its row's place among those. */
     public void score(FeatureEncoder encoder, RowPage rowPage, int[] rows, Predictions predictions) {
+        boolean ofLogits = rows.length > 0 && predictsLogits();
         for (Operator.Lookup lookup :
                 rows.length > chunkRows ? forward(chunkRows).lookups() : List.<Operator.Lookup>of()) {
             weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
@@ -105,7 +143,7 @@ public final class Scorer {
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
             var examples = new EncodedRows(encoder, rowPage, Arrays.copyOfRange(rows, chunk.from(), chunk.to()));
-            forward(padded).run(weights, version + 1, examples, result -> report(result, chunk, predictions));
+            forward(padded).run(weights, version + 1, examples, result -> report(result, ofLogits, chunk, predictions));
         }
     }
 
@@ -129,15 +167,13 @@ public final class Scorer {
         }
     }
 
-    private void report(Matrix result, Span chunk, Predictions predictions) {
+    private void report(Matrix result, boolean ofLogits, Span chunk, Predictions predictions) {
         PredictionTarget target = target().orElse(null);
         double[] values = new double[width];
         for (int row = 0; row < chunk.length(); row++) {
-            for (int col = 0; col < width; col++) {
-                values[col] = result.get(row, col);
-            }
+            copyRow(result, row, values);
             switch (target) {
-                case PredictionTarget.Classes _ -> Probabilities.normalize(values);
+                case PredictionTarget.Classes _ -> Probabilities.normalize(values, ofLogits);
                 case PredictionTarget.Quantity quantity -> values[0] = quantity.inUnitsOfLabel(values[0]);
                 case null -> {}
             }

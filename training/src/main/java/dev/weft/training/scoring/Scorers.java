@@ -1,16 +1,14 @@
 package dev.weft.training.scoring;
 
-import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.SharedLoading;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import java.time.Duration;
@@ -34,10 +32,11 @@ public final class Scorers implements AutoCloseable {
     private final ScoringThreads scoringThreads;
     private final BackgroundLoop eviction;
 
-    private final LoadingCache<Subject, Scorer> scorers = CacheBuilder.newBuilder()
+    private final Cache<Subject, Scorer> scorers = CacheBuilder.newBuilder()
             .maximumSize(SCORERS_MAX)
             .expireAfterAccess(KEPT_WHEN_IDLE)
-            .build(CacheLoader.from(this::load));
+            .build();
+    private final SharedLoading<Subject, Scorer> loading = new SharedLoading<>(scorers);
 
     /** @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored */
     public Scorers(ClusterNode node, Store store, int threads, long cacheBytes) {
@@ -62,12 +61,7 @@ public final class Scorers implements AutoCloseable {
 
     /** The scorer of a version, which is cached. Making one reads the version's manifest, but no weights. */
     public Scorer of(Subject subject) {
-        try {
-            return scorers.getUnchecked(subject);
-        } catch (UncheckedExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw e;
-        }
+        return loading.get(subject, this::load);
     }
 
     /** The threads for the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
@@ -96,6 +90,7 @@ public final class Scorers implements AutoCloseable {
                 VersionManifest.read(store, subject.version().manifest());
         return new Scorer(
                 subject.model().program(),
+                subject.model().options().network().isPresent(),
                 subject.version().number(),
                 subject.model().encoding(store),
                 forward -> {

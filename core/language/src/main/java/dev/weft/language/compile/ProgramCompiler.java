@@ -6,10 +6,14 @@ import dev.weft.language.Signature;
 import dev.weft.language.bind.Binder;
 import dev.weft.language.network.Minimization;
 import dev.weft.language.network.Optimization;
+import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.unroll.UnrolledProgram;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 public final class ProgramCompiler {
     public static final Optimization PLAIN_DESCENT = Optimization.of(Optimizer.SGD, 0);
@@ -40,6 +44,22 @@ public final class ProgramCompiler {
                 ProgramParser.parse(recursiveText),
                 optimization,
                 text -> unroll(text, signature).printAsJoins(text));
+    }
+
+    /**
+     * The families of state that a program's optimizer keeps. Other state may have names like theirs. Without MINIMIZE they are the
+     * moments of the standard network's tables, as the first release wrote them out.
+     */
+    public static Set<String> optimizerState(String recursiveText, Optimization optimization) {
+        if (!ProgramParser.hasMinimize(recursiveText)) {
+            return Stream.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES)
+                    .flatMap(family -> Stream.of(Minimization.moment(family, 1), Minimization.moment(family, 2)))
+                    .collect(Collectors.toSet());
+        }
+        return ProgramParser.parse(recursiveText).minimize().stream()
+                .flatMap(clause -> clause.families().stream())
+                .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization))
+                .collect(Collectors.toSet());
     }
 
     private static UnrolledProgram unroll(ProgramText text, Signature signature) {

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -112,9 +113,19 @@ public final class Minimization {
                 : Optional.empty();
     }
 
-    /** Whether a family is named like one that the provisional update keeps from one iteration to the next. */
-    public static boolean isKeptByProvisionalUpdate(String family) {
-        return family.endsWith(PENDING) || family.endsWith(GRADIENT);
+    /** The families of state that the optimizer keeps for one that it trains. */
+    public static Stream<String> stateKeptFor(String parameter, Optimization options) {
+        return Stream.concat(
+                IntStream.rangeClosed(1, momentsOf(options)).mapToObj(number -> moment(parameter, number)),
+                options.provisional() ? Stream.of(parameter + PENDING, parameter + GRADIENT) : Stream.empty());
+    }
+
+    private static int momentsOf(Optimization options) {
+        return switch (options.optimizer()) {
+            case SGD -> 0;
+            case MOMENTUM -> 1;
+            case ADAM, ADAMW -> 2;
+        };
     }
 
     private ProgramText expanded() {
@@ -249,12 +260,7 @@ public final class Minimization {
 
     private void update(Trained tables) {
         String family = tables.family();
-        int moments = switch (options.optimizer()) {
-            case SGD -> 0;
-            case MOMENTUM -> 1;
-            case ADAM, ADAMW -> 2;
-        };
-        for (int moment = 1; moment <= moments; moment++) {
+        for (int moment = 1; moment <= momentsOf(options); moment++) {
             define(tables, "%s[0]$P AS (zeros_like($W[0]$X))", moment(family, moment));
         }
         String gradient = gradientOfStep(tables);

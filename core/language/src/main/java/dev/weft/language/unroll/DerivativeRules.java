@@ -1,5 +1,6 @@
 package dev.weft.language.unroll;
 
+import com.google.common.base.Suppliers;
 import dev.weft.language.Operator.Axis;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.unroll.MatrixOperation.Rule;
@@ -8,6 +9,7 @@ import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -122,8 +124,28 @@ record DerivativeRules(MatrixAlgebra algebra) {
 
     /** The gradient of a maximum. Elements that tie for it get equal shares. */
     private MatrixNode shareAmongMaxima(MatrixNode g, Axis over, MatrixNode x, MatrixNode maxima) {
-        MatrixNode isMaximum = algebra.lowered(complement(algebra.unary(UnaryFunction.STEP, algebra.minus(maxima, x))));
+        MatrixNode isMaximum = isMaximum(x, maxima);
         return algebra.gate(algebra.over(g, algebra.reduce(Fold.SUM, over, isMaximum)), isMaximum);
+    }
+
+    /** The maximum of some tables, with rules that give equal shares to those that tie for it. */
+    MatrixNode maximumOf(List<MatrixNode> tables, MatrixNode maxima) {
+        Supplier<MatrixNode> ties = Suppliers.memoize(() -> tables.stream()
+                .map(table -> isMaximum(table, maxima))
+                .reduce((sum, next) -> small(algebra.plus(sum, next)))
+                .map(algebra::lowered)
+                .orElseThrow());
+        return algebra.composite(
+                maxima,
+                tables.stream()
+                        .map(table -> new Rule(
+                                table, g -> algebra.gate(algebra.over(g, ties.get()), isMaximum(table, maxima))))
+                        .map(rule -> summedOverCopies(rule, maxima))
+                        .toArray(Rule[]::new));
+    }
+
+    private MatrixNode isMaximum(MatrixNode x, MatrixNode maxima) {
+        return algebra.lowered(complement(algebra.unary(UnaryFunction.STEP, algebra.minus(maxima, x))));
     }
 
     /** All of the gradient where x is above y, and half of it where they are equal. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Turns the template instances of a range of iterations into operators, and checks their shapes on the way. */
 final class OperatorLowering {
@@ -134,11 +135,13 @@ final class OperatorLowering {
     }
 
     private Table query(BlockQuery query, TemplateInstance instance) {
+        List<Table> passes = new ArrayList<>();
         List<Table> folded = new ArrayList<>();
         UnionExpansion.forEach(query, instance.variables(), budget, () -> {
             budget.spend(query.position(), instance.template());
             int before = matrixGraphBuilder.graph().size();
             Table pass = pass(query, instance);
+            passes.add(pass);
             folded.add(folded.isEmpty() ? pass : fold(query, instance, folded.removeLast(), pass));
             budget.spend(query.position(), matrixGraphBuilder.graph().size() - before);
         });
@@ -149,8 +152,25 @@ final class OperatorLowering {
         if (query.aggregates().isEmpty()) {
             return table;
         }
-        TermLowering terms = terms(instance, List.of(), table.values());
+        TermLowering terms = terms(instance, List.of(), withEvenTies(query, table, passes));
         return new Table(table.keys(), query.values().stream().map(terms::lower).toList());
+    }
+
+    /** The aggregates of a union. Its maximum is folded in pairs, whose rules would favour the last of the tables that tie. */
+    private List<MatrixNode> withEvenTies(BlockQuery query, Table folded, List<Table> passes) {
+        if (passes.size() <= 2 || !mode.signature().evenTies() || !mode.derives()) {
+            return folded.values();
+        }
+        var rules = new DerivativeRules(algebra);
+        return IntStream.range(0, folded.values().size())
+                .mapToObj(index -> query.aggregates().get(index).fold() == Fold.SUM
+                        ? folded.values().get(index)
+                        : rules.maximumOf(
+                                passes.stream()
+                                        .map(pass -> pass.values().get(index))
+                                        .toList(),
+                                folded.values().get(index)))
+                .toList();
     }
 
     /** The keys of the result, with the arguments of the aggregates if there are any, or else the result's values. */

@@ -60,7 +60,8 @@ record Statements(World world, Boot gateway) {
                     Optional.empty(),
                     0,
                     List.of(),
-                    Optional.empty());
+                    Optional.empty(),
+                    false);
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();

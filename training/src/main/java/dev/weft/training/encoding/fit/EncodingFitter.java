@@ -29,6 +29,8 @@ public final class EncodingFitter {
     /** A value that fewer than one row in this many has is rare. */
     private static final int RARITY = 100_000;
 
+    private static final int ROWS_THAT_SHOW_REPEATS = 100_000;
+
     /** Orders text as SQL does. */
     private static final Comparator<String> TEXT_ORDER =
             Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
@@ -91,7 +93,17 @@ public final class EncodingFitter {
                 Optional.empty(),
                 exampleBytes,
                 new ColumnReporter(profile, knownCounts).reports(features, target),
-                roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty());
+                roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
+                profile.repeatsRows() || willRepeatRows());
+    }
+
+    /** Whether a source that is still too small to show repeats has only the kinds of column in which they come as it grows. */
+    private boolean willRepeatRows() {
+        ColumnRoles roles = profile.roles();
+        return !roles.hasId()
+                && roles.embedded().isEmpty()
+                && profile.rows() < ROWS_THAT_SHOW_REPEATS
+                && roles.columns().stream().allMatch(SourceColumn::isDiscrete);
     }
 
     private SourceColumn column(int position) {

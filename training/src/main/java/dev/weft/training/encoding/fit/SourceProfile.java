@@ -6,6 +6,7 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
@@ -28,6 +29,9 @@ public final class SourceProfile {
 
     @JsonProperty
     private final List<Summary> summaries;
+
+    @JsonProperty
+    private Repetition repetition = new Repetition();
 
     @JsonProperty
     private long rows;
@@ -56,6 +60,10 @@ public final class SourceProfile {
         int[] labelled = labelledRows(page);
         rows += labelled.length;
         skippedRows += page.size() - labelled.length;
+        long[] contents = RowHashes.ofEach(page);
+        for (int row : labelled) {
+            repetition.add(contents[row]);
+        }
         for (int column = 0; column < summaries.size(); column++) {
             summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
         }
@@ -87,6 +95,7 @@ public final class SourceProfile {
     public void add(SourceProfile other) {
         rows += other.rows;
         skippedRows += other.skippedRows;
+        repetition.add(other.repetition);
         for (int column = 0; column < summaries.size(); column++) {
             Summary theirs = other.summaries.get(column);
             summaries.get(column).values().add(theirs.values());
@@ -117,6 +126,10 @@ public final class SourceProfile {
         return skippedRows;
     }
 
+    boolean repeatsRows() {
+        return repetition.skewsSamples(rows);
+    }
+
     private int[] labelledRows(RowPage page) {
         int[] labelled = new int[page.size()];
         int count = 0;
@@ -129,7 +142,10 @@ public final class SourceProfile {
     }
 
     private boolean isLabel(Cells labels, int row) {
-        return !labels.isNull(row) && (!roles.regression() || Float.isFinite((float) labels.number(row)));
+        if (labels.isNull(row) || roles.columns().get(roles.label()).kind() != SourceColumn.Kind.NUMBER) {
+            return !labels.isNull(row);
+        }
+        return roles.regression() ? Float.isFinite((float) labels.number(row)) : Double.isFinite(labels.number(row));
     }
 
     private void addKeys(int column, RowPage page, int[] labelled) {

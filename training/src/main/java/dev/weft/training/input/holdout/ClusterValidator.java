@@ -234,7 +234,8 @@ public final class ClusterValidator implements Validator {
     @Override
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
         Encoding encoding = recipe.model().encoding(store);
-        var task = new SourceScan.Validate(new Scorers.Subject(recipe.model(), version), encoding.columns());
+        var task = new SourceScan.Validate(
+                new Scorers.Subject(recipe.model(), version), encoding.columns(), encoding.dividesCopies());
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
         try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {

@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileWriter;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.order.SegmentRange;
@@ -77,7 +78,7 @@ final class DrawCollector implements ScanCollector {
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
             }
-            long[] contents = reader.contents(page);
+            long[] contents = RowHashes.ofEach(page);
             ThreadLocalRandom random = ThreadLocalRandom.current();
             for (int index = 0; index < count; index++) {
                 int row = usable[index];
@@ -85,11 +86,15 @@ final class DrawCollector implements ScanCollector {
                 if (draw.censusRate() > 0 && random.nextDouble() < draw.censusRate()) {
                     laneCensus.add(content);
                 }
-                int repeat = draw.repeats().indexOf(content);
+                int repeat = draw.repeats().indexOf(content, () -> reader.digest(page, row));
                 if (repeat < 0) {
                     dealSingle(page, row, content);
                 } else if (repeatsSeen.add(repeat)) {
-                    dealRepeated(page, row, content, draw.repeats().copies()[repeat]);
+                    dealRepeated(
+                            page,
+                            row,
+                            draw.repeats().distinctContent(repeat),
+                            draw.repeats().copies()[repeat]);
                 }
             }
         }

@@ -17,6 +17,7 @@ public final class ExampleReader {
     private final Optional<LabelEncoder> labels;
     private final int idColumn;
     private final Optional<Holdout> holdout;
+    private final ByteSink digested = new ByteSink();
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
@@ -47,10 +48,11 @@ public final class ExampleReader {
             return false;
         }
         boolean named = idColumn >= 0 && !rowPage.column(idColumn).isNull(row);
-        return holdout.get().takes(named ? rowPage.column(idColumn).hash(row) : content(rowPage, row));
+        return holdout.get()
+                .takes(named ? rowPage.column(idColumn).hash(row) : rowPage.ofThisCopy(content(rowPage, row), row));
     }
 
-    long content(RowPage rowPage, int row) {
+    private long content(RowPage rowPage, int row) {
         long hash = 0;
         for (Cells column : rowPage.columns()) {
             hash = RowHashes.combine(hash, column.hash(row));
@@ -58,17 +60,11 @@ public final class ExampleReader {
         return hash;
     }
 
-    /** The {@link #content} of every row. */
-    long[] contents(RowPage rowPage) {
-        long[] contents = new long[rowPage.size()];
-        long[] hashes = new long[rowPage.size()];
-        for (Cells column : rowPage.columns()) {
-            column.hashes(hashes);
-            for (int row = 0; row < contents.length; row++) {
-                contents[row] = RowHashes.combine(contents[row], hashes[row]);
-            }
-        }
-        return contents;
+    /** Tells apart rows that share a hash, unless they are the same example. */
+    long digest(RowPage rowPage, int row) {
+        digested.clear();
+        write(SourceScan.Payload.EXAMPLE, rowPage, row, digested);
+        return RowHashes.digest(digested.contents());
     }
 
     void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {

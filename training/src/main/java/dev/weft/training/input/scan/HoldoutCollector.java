@@ -5,7 +5,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileRef;
 import dev.weft.training.encoding.RowHashes;
-import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import java.io.IOException;
@@ -13,15 +12,17 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
  * Keeps the held-out rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
- * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Identical rows are
- * kept once, with a count. The values wait in a temporary file.
+ * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Numbered copies
+ * have ranks of their own; other identical rows are kept once, with a count. The values wait in a temporary file.
  */
 final class HoldoutCollector implements ScanCollector {
     /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
@@ -37,7 +38,11 @@ final class HoldoutCollector implements ScanCollector {
     }
 
     private final SourceScan.Hold hold;
-    private final NavigableMap<Long, Kept> kept = new TreeMap<>();
+
+
+    /** By rank, and then by digest, since different rows can share a rank. */
+    private final NavigableMap<Long, Map<Long, Kept>> kept = new TreeMap<>();
+
     private final TemporaryFile values;
     private volatile long rankMax;
 
@@ -52,18 +57,19 @@ final class HoldoutCollector implements ScanCollector {
         ExampleReader examples = new ExampleReader(hold.encoding(), columns);
         long salt = RowHashes.combine(SALT, hold.seed());
         return page -> {
-            long[] contents = examples.contents(page);
+            long[] contents = RowHashes.ofEach(page);
             for (int row = 0; row < page.size(); row++) {
-                long rank = RowHashes.combine(salt, contents[row]);
+                long rank = RowHashes.combine(salt, page.ofThisCopy(contents[row], row));
                 if (rank <= rankMax && examples.isHeldOut(page, row)) {
-                    keep(rank, columns, page, row);
+                    byte[] stored = StoredRows.write(columns, page, row);
+                    keep(rank, RowHashes.digest(ByteBuffer.wrap(stored)), stored);
                 }
             }
         };
     }
 
-    private synchronized void keep(long rank, List<SourceColumn> columns, RowPage page, int row) {
-        kept.computeIfAbsent(rank, _ -> append(StoredRows.write(columns, page, row))).copies++;
+    private synchronized void keep(long rank, long digest, byte[] row) {
+        kept.computeIfAbsent(rank, _ -> HashMap.newHashMap(1)).computeIfAbsent(digest, _ -> append(row)).copies++;
         if (kept.size() > hold.rows()) {
             kept.pollLastEntry();
             rankMax = kept.lastKey();
@@ -93,7 +99,9 @@ final class HoldoutCollector implements ScanCollector {
 
     synchronized List<FileRef> seal(long bound, Function<ByteBuffer, FileRef> writeFile) throws IOException {
         List<FileRef> files = new ArrayList<>();
-        List<Kept> rows = new ArrayList<>(kept.headMap(bound, true).values());
+        List<Kept> rows = kept.headMap(bound, true).values().stream()
+                .flatMap(alike -> alike.values().stream())
+                .toList();
         for (int first = 0, next = 0; first < rows.size(); first = next) {
             int bytes = 0;
             while (next < rows.size() && next - first < FILE_ROWS_MAX && bytes < FILE_BYTES_MAX) {

@@ -11,6 +11,7 @@ import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What every node of a scan is told.
@@ -18,6 +19,16 @@ import java.util.List;
  * @param id unguessable, and new for every attempt
  */
 public record SourceScan(String id, Task task) {
+    /** The column that numbers the copies of each row from 0, for a task that {@linkplain Task#numbersCopies asks for that}. */
+    public static final String COPY = "$copy";
+
+    /** The names of the columns that the nodes are handed, in their order. */
+    public List<String> columns() {
+        return task.numbersCopies()
+                ? Stream.concat(task.columns().stream(), Stream.of(COPY)).toList()
+                : task.columns();
+    }
+
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({
         @Type(Survey.class),
@@ -34,6 +45,11 @@ public record SourceScan(String id, Task task) {
         default boolean encodesFewRows() {
             return false;
         }
+
+        /** Whether the task must tell the copies of a row from each other. */
+        default boolean numbersCopies() {
+            return false;
+        }
     }
 
     /** Profiles the columns. */
@@ -46,6 +62,11 @@ public record SourceScan(String id, Task task) {
 
     /** Counts all rows, and the copies of some that are given by their hashes in ascending order. */
     public record Count(Encoding encoding, long[] suspects) implements Task {
+        @Override
+        public boolean numbersCopies() {
+            return encoding.dividesCopies();
+        }
+
         @Override
         public boolean encodesFewRows() {
             return true;
@@ -76,6 +97,11 @@ public record SourceScan(String id, Task task) {
         private static final int FEW_IS_ONE_IN = 8;
 
         @Override
+        public boolean numbersCopies() {
+            return encoding.dividesCopies();
+        }
+
+        @Override
         public boolean encodesFewRows() {
             return payload == Payload.ID || window.size() <= shuffle.segments() / FEW_IS_ONE_IN;
         }
@@ -87,7 +113,7 @@ public record SourceScan(String id, Task task) {
     }
 
     /**
-     * Keeps a sample of at most so many different held-out rows.
+     * Keeps a sample of at most so many held-out rows. Copies count as one unless they are numbered.
      *
      * @param rankMax rows of a higher rank are passed over
      */
@@ -95,6 +121,11 @@ public record SourceScan(String id, Task task) {
         /** Looks only at a share of all ranks, or at all of them if the share is 1 or more. */
         public Hold amongLowest(double share) {
             return new Hold(encoding, seed, rows, (long) ((2 * share - 1) * 0x1p63));
+        }
+
+        @Override
+        public boolean numbersCopies() {
+            return encoding.repeatsRows();
         }
 
         @Override
@@ -109,7 +140,7 @@ public record SourceScan(String id, Task task) {
     }
 
     /** Scores the held-out rows. */
-    public record Validate(Scorers.Subject subject, List<String> columns) implements Task {}
+    public record Validate(Scorers.Subject subject, List<String> columns, boolean numbersCopies) implements Task {}
 
     /** What is spooled of a row. */
     public enum Payload {

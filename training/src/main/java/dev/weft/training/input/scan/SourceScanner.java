@@ -93,12 +93,13 @@ public final class SourceScanner {
 
     public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
         Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> new Share(collector(scan), new AtomicLong()));
-        ScanLane lane = share.collector().open(columns);
+        boolean numbered = scan.task().numbersCopies();
+        ScanLane lane = share.collector().open(numbered ? columns.subList(0, columns.size() - 1) : columns);
         return new ScanLane() {
             @Override
             public void add(RowPage rows) {
                 share(scan.id()).rows().addAndGet(rows.size());
-                lane.add(rows);
+                lane.add(numbered ? rows.numberedByLastColumn() : rows);
             }
 
             @Override

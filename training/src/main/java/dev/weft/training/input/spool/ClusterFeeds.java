@@ -17,6 +17,7 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.scan.CountResult;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -102,7 +103,7 @@ public final class ClusterFeeds implements Feeds {
             LongAdder total = new LongAdder();
             var task = new SourceScan.Count(spec.encoding(), new long[0]);
             try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
-                scanResult.forEachReport(long[].class, (_, counts) -> total.add(counts[0]));
+                scanResult.forEachReport(CountResult.class, (_, counted) -> total.add(counted.rows()));
             }
             return total.sum();
         });

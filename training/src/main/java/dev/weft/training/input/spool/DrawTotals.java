@@ -26,7 +26,7 @@ final class DrawTotals {
             draw.window()
                     .deal(
                             draw.shuffle(),
-                            repeatedRows.contents()[repeat],
+                            repeatedRows.distinctContent(repeat),
                             repeatedRows.copies()[repeat],
                             (slot, copies) -> counts[slot + 1] += copies);
         }

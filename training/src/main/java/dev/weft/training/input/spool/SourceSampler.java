@@ -7,13 +7,13 @@ import dev.weft.training.input.order.RepeatFinder;
 import dev.weft.training.input.order.RepeatedRows;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.scan.CountResult;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -143,16 +143,15 @@ final class SourceSampler {
 
     private RepeatedRows learnRepeats(long[] census) {
         long[] suspects = RepeatFinder.suspects(shuffle(), census);
-        long[] copies = new long[suspects.length];
+        var totals = new RepeatedRows.Totals();
         if (suspects.length > 0) {
             try (ScanResult scanResult =
                     ScanResult.of(node, sourceEngine, spec.source(), new SourceScan.Count(spec.encoding(), suspects))) {
                 scanResult.forEachReport(
-                        long[].class,
-                        (_, counted) -> Arrays.setAll(copies, suspect -> copies[suspect] + counted[suspect]));
+                        CountResult.class, (_, counted) -> counted.suspects().forEach(totals::add));
             }
         }
-        repeats = Optional.of(RepeatedRows.among(suspects, copies, shuffle()));
+        repeats = Optional.of(totals.repeatedIn(shuffle()));
         return repeats.get();
     }
 }

@@ -2,91 +2,88 @@ package dev.weft.training.scoring.metrics;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Measures how much a model relies on each feature: by how much its loss rises when that column's values are shuffled
- * among the rows. It works on a bounded sample, which is made of the rows whose hashes are lowest. So samples of any parts
- * of the input merge into the same whole, and the result does not depend on the order of the rows or on where they were read.
+ * among the rows. It works on a {@link RowSample}.
  */
 public final class PermutationImportance {
-    private static final int ROWS_MAX = 4096;
-    private static final int VECTOR_BYTES_MAX = 16 << 20;
+
     private static final long SEED = 0x696D_706F_7274L;
 
     /** @param increase the loss with the column shuffled, less the loss without */
     public record Result(String column, double increase, double loss, int rows) {}
 
-    /** One row of the sample, as it travels between nodes. */
-    record Sampled(long rank, long copies, byte[] values) {}
-
     private final Encoding encoding;
     private final PredictionTarget target;
     private final double quantile;
     private final List<SourceColumn> columns;
-    private final int rowsMax;
-    private final NavigableMap<Long, Sampled> sample = new TreeMap<>();
+    private final RowSample sample = new RowSample();
 
     /**
      * @param quantile as for {@link Metrics#lossOf}
-     * @param columns the features in the encoding's order, and then the label
+     * @param columns the features in the encoding's order, then the label, and then any sample weight
      */
     public PermutationImportance(Encoding encoding, double quantile, List<SourceColumn> columns) {
         this.encoding = encoding;
         this.target = encoding.target().orElseThrow();
         this.quantile = quantile;
         this.columns = columns;
-        this.rowsMax = Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 2, ROWS_MAX);
     }
 
     public void add(RowPage page) {
         LabelEncoder labels = new LabelEncoder(target, columns);
         for (int row = 0; row < page.size(); row++) {
-            long rank = SEED;
-            for (Cells column : page.columns()) {
-                rank = RowHashes.combine(rank, column.hash(row));
-            }
-            if ((sample.size() < rowsMax || rank <= sample.lastKey()) && Double.isFinite(labels.actual(page, row))) {
-                add(new Sampled(rank, 1, StoredRows.write(columns, page, row)));
+            int position = row;
+            if (Double.isFinite(labels.actual(page, row))) {
+                sample.add(hash(page, row), () -> StoredRows.write(columns, page, position));
             }
         }
+    }
+
+    /** Mixes in each element of a vector, since different vectors often share their usual hash. */
+    private long hash(RowPage page, int row) {
+        long hash = SEED;
+        for (int column = 0; column < columns.size(); column++) {
+            Cells cells = page.column(column);
+            hash = RowHashes.combine(hash, cells.hash(row));
+            if (columns.get(column).kind() == SourceColumn.Kind.VECTOR && !cells.isNull(row)) {
+                double[] vector = new double[cells.length(row)];
+                cells.vector(row, vector);
+                for (double element : vector) {
+                    hash = RowHashes.combine(hash, Double.doubleToLongBits(element + 0.0));
+                }
+            }
+        }
+        return hash;
     }
 
     /** @param bytes from {@link #toBytes} */
     public void add(byte[] bytes) {
-        Arrays.stream(Json.read(bytes, Sampled[].class)).forEach(this::add);
+        sample.add(bytes);
     }
 
     public byte[] toBytes() {
-        return Json.toBytes(sample.values());
-    }
-
-    private void add(Sampled row) {
-        sample.merge(row.rank, row, (old, _) -> new Sampled(old.rank, old.copies + row.copies, old.values));
-        if (sample.size() > rowsMax) {
-            sample.pollLastEntry();
-        }
+        return sample.toBytes();
     }
 
     public long rowsToScore() {
-        return size() * (encoding.features().size() + 1L);
+        return sample.size() * (encoding.features().size() + 1L);
     }
 
     /**
@@ -96,7 +93,7 @@ public final class PermutationImportance {
      * @param score hands each row's number and prediction to the consumer
      */
     public List<Result> results(BiConsumer<RowPage, BiConsumer<Integer, double[]>> score) {
-        if (sample.isEmpty()) {
+        if (sample.size() == 0) {
             return List.of();
         }
         RowPage rows = evenlyWeighted();
@@ -113,25 +110,30 @@ public final class PermutationImportance {
         return results;
     }
 
-    private int size() {
-        return (int) Math.min(
-                rowsMax, sample.values().stream().mapToLong(Sampled::copies).sum());
-    }
-
-    /** Repeats each row in proportion to its copies, so that a common row also lends its values to others more often. */
+    /** Repeats each row in proportion to its weight, so that a common row also lends its values to others more often. */
     private RowPage evenlyWeighted() {
-        double share = (double) size()
-                / sample.values().stream().mapToLong(Sampled::copies).sum();
+        List<RowSample.Weighted> rows = sample.rows();
+        double total = 0;
         ByteArrayDataOutput bytes = ByteStreams.newDataOutput();
-        long seen = 0;
-        long written = 0;
-        for (Sampled row : sample.values()) {
-            for (seen += row.copies; written < Math.round(seen * share); written++) {
-                bytes.writeLong(1);
-                bytes.write(row.values);
-            }
+        for (RowSample.Weighted row : rows) {
+            total += row.weight();
+            bytes.writeLong(1);
+            bytes.write(row.values());
         }
-        return StoredRows.read(columns, bytes.toByteArray()).page();
+        int[] positions = new int[sample.size()];
+        int row = 0;
+        double seen = rows.getFirst().weight();
+        for (int index = 0; index < positions.length; index++) {
+            while (seen <= (index + 0.5) / positions.length * total) {
+                seen += rows.get(++row).weight();
+            }
+            positions[index] = row;
+        }
+        return new RowPage(
+                positions.length,
+                StoredRows.read(columns, bytes.toByteArray()).page().columns().stream()
+                        .map(column -> StoredRows.reordered(column, positions))
+                        .toList());
     }
 
     private static int[] shuffledPositions(int size) {
@@ -144,11 +146,14 @@ public final class PermutationImportance {
 
     private double loss(RowPage rows, BiConsumer<RowPage, BiConsumer<Integer, double[]>> score) {
         LabelEncoder labels = new LabelEncoder(target, columns);
+        var sampleWeights = new SampleWeights(encoding, columns);
         ExactSum losses = new ExactSum();
-        score.accept(
-                rows,
-                (row, prediction) ->
-                        losses.add(Metrics.lossOf(target, quantile, labels.actual(rows, row), prediction)));
-        return losses.dividedBy(rows.size());
+        ExactSum weights = new ExactSum();
+        score.accept(rows, (row, prediction) -> {
+            double weight = sampleWeights.of(rows, row);
+            losses.addProduct(Metrics.lossOf(target, quantile, labels.actual(rows, row), prediction), weight);
+            weights.add(weight);
+        });
+        return losses.value() / weights.value();
     }
 }

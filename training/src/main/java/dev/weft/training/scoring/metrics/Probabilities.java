@@ -1,25 +1,34 @@
 package dev.weft.training.scoring.metrics;
 
+import java.util.Arrays;
+
 /** A classifier's output for one row. */
 public final class Probabilities {
     public static final double SUM_TOLERANCE = 1e-3;
 
     private Probabilities() {}
 
-    /**
-     * Makes the values probabilities, unless they are already. A hand-written program may predict logits instead, and
-     * those get a softmax.
-     */
-    public static void normalize(double[] values) {
+    /** Whether a row of a program's output can only be logits. */
+    public static boolean missesOne(double[] values) {
         double sum = 0;
-        boolean negative = false;
         for (double value : values) {
             sum += value;
-            negative |= value < 0;
         }
-        if (!negative && Math.abs(sum - 1) <= SUM_TOLERANCE) {
-            return;
+        return Math.abs(sum - 1) > SUM_TOLERANCE;
+    }
+
+    /**
+     * Makes the values probabilities, unless they are already.
+     *
+     * @param logits whether the program is known to predict logits, which may look like probabilities in some row
+     */
+    public static void normalize(double[] values, boolean logits) {
+        if (logits || missesOne(values) || Arrays.stream(values).anyMatch(value -> !(value >= 0))) {
+            softmax(values);
         }
+    }
+
+    private static void softmax(double[] values) {
         double peak = values[likeliest(values)];
         double mass = 0;
         for (int index = 0; index < values.length; index++) {

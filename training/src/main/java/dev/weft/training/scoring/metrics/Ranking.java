@@ -14,8 +14,8 @@ import java.util.TreeMap;
  * only on the whole set, not on the order.
  */
 final class Ranking {
-    private static final int HALF_BITS = Float.floatToIntBits(0.5f);
-    private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    private static final long HALF_BITS = Double.doubleToLongBits(0.5);
+    private static final int ENTRY_BYTES = 3 * Long.BYTES;
 
     private record Counts(long negatives, long positives) {
         Counts plus(Counts other) {
@@ -27,7 +27,7 @@ final class Ranking {
     private static final Counts POSITIVE = new Counts(0, 1);
 
     private final int binsMax;
-    private Map<Integer, Counts> bins = new HashMap<>();
+    private Map<Long, Counts> bins = new HashMap<>();
     private int droppedBits;
 
     Ranking(int binsMax) {
@@ -35,7 +35,7 @@ final class Ranking {
     }
 
     void add(double probability, boolean positive) {
-        add(rank((float) probability), positive ? POSITIVE : NEGATIVE);
+        add(rank(probability), positive ? POSITIVE : NEGATIVE);
     }
 
     void add(Ranking other) {
@@ -67,13 +67,13 @@ final class Ranking {
      * A key that rises with the probability, and is as fine near one as near zero, where a good model puts most
      * probabilities.
      */
-    private static int rank(float probability) {
-        return probability <= 0.5f
-                ? Float.floatToIntBits(probability)
-                : 2 * HALF_BITS - Float.floatToIntBits(Math.max(0, 1 - probability));
+    private static long rank(double probability) {
+        return probability <= 0.5
+                ? Double.doubleToLongBits(probability)
+                : 2 * HALF_BITS - Double.doubleToLongBits(Math.max(0, 1 - probability));
     }
 
-    private void add(int rank, Counts counts) {
+    private void add(long rank, Counts counts) {
         bins.merge(rank >> droppedBits, counts, Counts::plus);
         while (bins.size() > binsMax) {
             dropBit();
@@ -81,7 +81,7 @@ final class Ranking {
     }
 
     private void dropBit() {
-        Map<Integer, Counts> coarser = new HashMap<>();
+        Map<Long, Counts> coarser = new HashMap<>();
         bins.forEach((bin, counts) -> coarser.merge(bin >> 1, counts, Counts::plus));
         bins = coarser;
         droppedBits++;
@@ -93,7 +93,7 @@ final class Ranking {
                 .putInt(binsMax)
                 .putInt(droppedBits);
         bins.forEach(
-                (bin, counts) -> bytes.putInt(bin).putLong(counts.negatives()).putLong(counts.positives()));
+                (bin, counts) -> bytes.putLong(bin).putLong(counts.negatives()).putLong(counts.positives()));
         return bytes.array();
     }
 
@@ -103,7 +103,7 @@ final class Ranking {
         Ranking ranking = new Ranking(bytes.getInt());
         ranking.droppedBits = bytes.getInt();
         while (bytes.hasRemaining()) {
-            ranking.bins.put(bytes.getInt(), new Counts(bytes.getLong(), bytes.getLong()));
+            ranking.bins.put(bytes.getLong(), new Counts(bytes.getLong(), bytes.getLong()));
         }
         return ranking;
     }

@@ -38,7 +38,8 @@ final class ExampleFormatTest {
             Optional.empty(),
             0,
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            false);
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),
             new SourceColumn("city", "varchar", Kind.CATEGORY),

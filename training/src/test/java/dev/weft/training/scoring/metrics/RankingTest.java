@@ -36,6 +36,16 @@ final class RankingTest {
         assertThat(areaInParts(256, 40)).isEqualTo(area);
     }
 
+    @Test
+    void tellsApartProbabilitiesThatAFloatWouldNot() {
+        for (double lower : new double[] {1 - 2e-12, 1e-80, 0.3}) {
+            Ranking ranking = new Ranking(16);
+            ranking.add(lower, false);
+            ranking.add(Math.nextUp(lower), true);
+            assertThat(Ranking.fromBytes(ranking.toBytes()).area()).hasValue(1);
+        }
+    }
+
     private double areaInParts(int bins, int parts) {
         Ranking total = new Ranking(bins);
         for (int part = 0; part < parts; part++) {

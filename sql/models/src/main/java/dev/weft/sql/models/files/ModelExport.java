@@ -82,9 +82,15 @@ final class ModelExport {
         return Body.of(pieces);
     }
 
-    Body onnx(Encoding encoding) {
+    Body onnx(Encoding encoding, boolean predictsLogits) {
         return Onnx.of(
-                model, version.number(), encoding, slot -> elements(parameterIn(slot)), this::vectorsIn, metadata());
+                model,
+                version.number(),
+                encoding,
+                predictsLogits,
+                slot -> elements(parameterIn(slot)),
+                this::vectorsIn,
+                metadata());
     }
 
     private Map<String, String> metadata() {

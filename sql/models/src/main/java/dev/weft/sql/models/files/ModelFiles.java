@@ -16,6 +16,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.scoring.Scorers;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
@@ -33,7 +34,7 @@ import java.util.Optional;
  * PUT /weft/models/v1/safetensors?model=NAME
  * </pre>
  */
-public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access access)
+public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access)
         implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
 
@@ -92,7 +93,15 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
                 encoding.isPresent() || (!onnx && model.program().keyedTables().isEmpty()),
                 "export the inputs of " + object + " without the right to read its source");
         ModelExport export = new ModelExport(store, model, version);
-        return onnx ? export.onnx(encoding.orElseThrow()) : export.safetensors(encoding);
+        return onnx
+                ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
+                : export.safetensors(encoding);
+    }
+
+    private boolean predictsLogits(Model model, Version version) {
+        return model.options().network().isEmpty()
+                && model.program().scoring(version.number(), 2).isPresent()
+                && scorers.of(new Scorers.Subject(model, version)).predictsLogits();
     }
 
     private Response upload(Request request) throws IOException {

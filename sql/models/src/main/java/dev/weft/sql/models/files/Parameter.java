@@ -2,7 +2,6 @@ package dev.weft.sql.models.files;
 
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
-import dev.weft.language.network.Minimization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.training.model.Model;
@@ -30,16 +29,8 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
     }
 
     static boolean isOptimizers(Model model, Slot slot) {
-        return model.options()
-                .optimization()
-                .filter(options -> isMoment(slot)
-                        || options.provisional() && Minimization.isKeptByProvisionalUpdate(slot.family()))
-                .isPresent();
-    }
-
-    private static boolean isMoment(Slot slot) {
-        return Minimization.parameterOf(slot.family(), 1).isPresent()
-                || Minimization.parameterOf(slot.family(), 2).isPresent();
+        return model.options().optimization().isPresent()
+                && model.optimizerState().contains(slot.family());
     }
 
     /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */

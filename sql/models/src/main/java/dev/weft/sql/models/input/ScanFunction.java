@@ -97,8 +97,8 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         SourceScan scan = Arguments.text(arguments, SCAN)
                 .flatMap(runningScans)
                 .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, NAME + " is for the database's own use"));
-        InputColumns input = UserErrors.reported(() -> InputColumns.select(
-                (TableArgument) arguments.get(INPUT), scan.task().columns()));
+        InputColumns input =
+                UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), scan.columns()));
         return TableFunctionAnalysis.builder()
                 .requiredColumns(INPUT, input.positions())
                 .handle(new Handle(Json.write(scan), input, scan.task().encodesFewRows(), Set.of()))

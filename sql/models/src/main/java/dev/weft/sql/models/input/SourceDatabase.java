@@ -22,6 +22,7 @@ import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -91,8 +92,8 @@ final class SourceDatabase implements SourceEngine {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         Instant now = Instant.now();
-        InternalQueries.Description description =
-                queries().describe(statement(query, query.sql(), now).at(snapshot));
+        InternalQueries.Description description = queries()
+                .describe(SourceStatements.of(query, now).with(PROPERTIES).at(snapshot));
         FrozenTables frozen = description.frozen();
         for (InternalQueries.FunctionUse function : description.functions()) {
             if (!function.deterministic()) {
@@ -140,7 +141,10 @@ final class SourceDatabase implements SourceEngine {
         Map<String, Long> rowsByNode = new HashMap<>();
         running.put(scan.id(), scan);
         try {
-            for (String slice : slices(source)) {
+            String whole = scan.task().numbersCopies()
+                    ? withCopiesNumbered(source.query().sql(), scan.task().columns())
+                    : source.query().sql();
+            for (String slice : slices(source, whole)) {
                 String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
                         .formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), slice);
                 counts(source, sql).forEach((node, rows) -> rowsByNode.merge(node, rows, Long::sum));
@@ -155,12 +159,31 @@ final class SourceDatabase implements SourceEngine {
         return (double) storedRows(source) * WIDE_ROW_BYTES > queries().heldBytesMax();
     }
 
-    private List<String> slices(FrozenQuery source) {
+    /**
+     * Adds the column {@link SourceScan#COPY}. The copies are counted and then made again, which takes memory only for the
+     * different rows. A sequence has at most 10,000 elements, so a number is put together from three.
+     */
+    private static String withCopiesNumbered(String rows, List<String> columns) {
+        return """
+                SELECT %1$s, "$high" + "$middle" + "$low" AS %2$s
+                FROM (SELECT %1$s, count(*) - 1 AS "$last" FROM (
+                %3$s
+                ) GROUP BY %1$s)
+                CROSS JOIN UNNEST(sequence(0, "$last", 100000000)) AS high("$high")
+                CROSS JOIN UNNEST(sequence(0, least("$last" - "$high", 99999999), 10000)) AS middle("$middle")
+                CROSS JOIN UNNEST(sequence(0, least("$last" - "$high" - "$middle", 9999))) AS low("$low")""".formatted(quoted(columns), quoted(SourceScan.COPY), rows);
+    }
+
+    private List<String> slices(FrozenQuery source, String rows) {
         if (!isLarge(source)) {
-            return List.of(source.query().sql());
+            return List.of(rows);
         }
+        // A slice's condition must be able to name any column, also one to which the query gave no name.
+        List<String> names = translated(() -> queries().describe(statement(source, rows))).columns().stream()
+                .map(ColumnMetadata::getName)
+                .toList();
         var slicer = new SourceSlicer(
-                source.query().sql(),
+                "SELECT * FROM (\n%s\n) AS source(%s)".formatted(rows, quoted(names)),
                 sql -> queries().estimate(statement(source, sql)),
                 queries().heldBytesMax());
         List<String> slices = translated(slicer::queries);
@@ -172,7 +195,7 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
-        String names = roles.columns().stream().map(each -> quoted(each.name())).collect(Collectors.joining(", "));
+        String names = quoted(roles.columns().stream().map(SourceColumn::name).toList());
         String value = "source." + quoted(column.name());
         String terms = column.kind() != SourceColumn.Kind.BAG
                 ? "ARRAY[" + value + "]"
@@ -181,15 +204,18 @@ final class SourceDatabase implements SourceEngine {
         String text = column.type().matches("(\\w+\\()?char\\(.*")
                 ? "rtrim(CAST(bag.term AS varchar))"
                 : "CAST(bag.term AS varchar)";
-        String labelled = roles.label() < 0
-                ? "true"
-                : "source." + quoted(roles.columns().get(roles.label()).name()) + " IS NOT NULL";
+        String labelled = roles.label() < 0 ? "true" : isKnown(roles.columns().get(roles.label()));
         return counts(source, """
                 SELECT %s, count(*) FROM (
                 %s
                 ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
                 WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d
                 """.formatted(text, source.query().sql(), names, terms, labelled, limit));
+    }
+
+    private static String isKnown(SourceColumn label) {
+        return (label.type().matches("real|double") ? "is_finite(source.%s)" : "source.%s IS NOT NULL")
+                .formatted(quoted(label.name()));
     }
 
     private void awaitStartingNodes() {
@@ -218,15 +244,7 @@ final class SourceDatabase implements SourceEngine {
     }
 
     private static InternalQuery statement(FrozenQuery source, String sql) {
-        return statement(source.query(), sql, Instant.ofEpochMilli(source.timeMillis()))
-                .reading(Json.read(source.snapshot(), FrozenTables.class));
-    }
-
-    private static InternalQuery statement(SourceQuery query, String sql, Instant time) {
-        return InternalQuery.of(sql, query.user())
-                .in(query.catalog(), query.schema())
-                .startingAt(time, "UTC")
-                .with(PROPERTIES);
+        return SourceStatements.of(source, sql).with(PROPERTIES);
     }
 
     /** Runs the work, and sorts its failures into those that another attempt may cure and those that it cannot. */
@@ -257,6 +275,10 @@ final class SourceDatabase implements SourceEngine {
                 && Throwables.getCausalChain(failure).stream()
                         .map(cause -> cause.toString().split(":", 2)[0])
                         .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
+    }
+
+    private static String quoted(List<String> names) {
+        return names.stream().map(SourceDatabase::quoted).collect(Collectors.joining(", "));
     }
 
     static String quoted(String name) {

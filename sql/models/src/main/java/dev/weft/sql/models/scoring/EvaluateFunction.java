@@ -47,8 +47,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
-        ScoringInput input =
-                labelled(subject, inputs, scorers.of(subject).encoding().sampleWeight());
+        ScoringInput input = labelled(subject, inputs);
         PredictionTarget target = scorers.of(subject).target().orElseThrow();
         Type labelType = engine.type(target.type());
         return TableFunctionAnalysis.builder()

@@ -54,7 +54,7 @@ public final class ImportanceFunction extends ScoringFunction<ImportanceFunction
 
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
-        ScoringInput input = labelled(subject, inputs, Optional.empty());
+        ScoringInput input = labelled(subject, inputs);
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(NAMES, TYPES))
                 .requiredColumns(INPUT, input.read().positions())

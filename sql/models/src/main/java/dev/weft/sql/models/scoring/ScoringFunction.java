@@ -38,7 +38,6 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -85,7 +84,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     abstract TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> input);
 
     /** The input of a function that compares predictions with labels: the features, the label, and perhaps the rows' weight. */
-    final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs, Optional<String> weight) {
+    final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs) {
         Scorer scorer = scorers.of(subject);
         PredictionTarget target = scorer.target()
                 .orElseThrow(() -> ModelException.invalid(
@@ -94,7 +93,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         List<String> names = new ArrayList<>(
                 scorer.encoding().features().stream().map(Feature::column).toList());
         names.add(target.column());
-        weight.ifPresent(names::add);
+        scorer.encoding().sampleWeight().ifPresent(names::add);
         ScoringInput input = inputs.apply(names);
         FeatureEncoder.check(scorer.encoding(), input.derived().columns());
         LabelEncoder.check(target, input.derived().columns());
@@ -129,7 +128,13 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             return analyze(
                     subject,
                     names -> ScoringInput.of(
-                            argument, subject.model(), names, engine.expressions(), session.getStart()));
+                            argument,
+                            subject.model(),
+                            names,
+                            () -> engine.columnsOf(Versions.recipeOf(
+                                    StatementScope.of(transaction).snapshot(), subject.model(), subject.version())),
+                            engine.expressions(),
+                            session.getStart()));
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.sql.models.scoring;
 
 import com.google.common.collect.Streams;
+import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.model.Model;
@@ -8,10 +9,15 @@ import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.type.Type;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -19,24 +25,38 @@ import java.util.stream.IntStream;
  *
  * @param read the columns that it takes from the input
  * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read
+ * @param conversion for a {@code TRANSFORM}, the select list that gives the columns that are read the types of the model's query
  * @param startMillis of the statement
  */
-public record ScoringInput(InputColumns read, InputColumns derived, long startMillis) {
-    /** @param names of the model's columns that the function needs */
+public record ScoringInput(InputColumns read, InputColumns derived, String conversion, long startMillis) {
+    /**
+     * @param names of the model's columns that the function needs
+     * @param trained the columns of the model's query
+     */
     static ScoringInput of(
-            TableArgument argument, Model model, List<String> names, RowExpressions expressions, Instant start) {
+            TableArgument argument,
+            Model model,
+            List<String> names,
+            Supplier<List<ColumnMetadata>> trained,
+            RowExpressions expressions,
+            Instant start) {
         if (model.definition().transform().isEmpty()) {
             InputColumns columns = InputColumns.select(argument, names);
-            return new ScoringInput(columns, columns, start.toEpochMilli());
+            return new ScoringInput(columns, columns, "", start.toEpochMilli());
         }
         List<ColumnMetadata> all = Streams.mapWithIndex(
                         argument.getRowType().getFields().stream(),
                         (field, position) ->
                                 new ColumnMetadata(field.getName().orElse("_col" + position), field.getType()))
                 .toList();
-        RowExpressions.Projection projection;
+        Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        trained.get().forEach(column -> trainedTypes.put(column.getName(), column.getType()));
+        List<InputConversion> conversions = all.stream()
+                .map(column ->
+                        new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
+                .toList();
         try {
-            projection = expressions.compile(model.definition().transform().get(), names, all, start);
+            return transformed(conversions, model, names, expressions, start);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -44,23 +64,30 @@ public record ScoringInput(InputColumns read, InputColumns derived, long startMi
                     "The model's TRANSFORM needs other input: " + e.getRawMessage(),
                     e);
         }
+    }
+
+    private static ScoringInput transformed(
+            List<InputConversion> all, Model model, List<String> names, RowExpressions expressions, Instant start) {
+        RowExpressions.Projection projection = expressions.compile(
+                model.definition().transform().orElseThrow(),
+                names,
+                all.stream()
+                        .map(column -> new ColumnMetadata(column.given().getName(), column.trained()))
+                        .toList(),
+                SourceStatements.settings(model.definition().source(), start));
         // A table function has to read some column, even if all its expressions are constant.
         List<Integer> positions = projection.columnsRead().isEmpty() ? List.of(0) : projection.columnsRead();
+        List<InputConversion> read = positions.stream().map(all::get).toList();
         return new ScoringInput(
                 new InputColumns(
-                        positions.stream()
-                                .map(all::get)
-                                .map(ColumnMetadata::getName)
-                                .toList(),
-                        positions.stream()
-                                .map(all::get)
-                                .map(ColumnMetadata::getType)
-                                .toList(),
+                        read.stream().map(column -> column.given().getName()).toList(),
+                        read.stream().map(column -> column.given().getType()).toList(),
                         positions),
                 new InputColumns(
                         names,
                         projection.types(),
                         IntStream.range(0, names.size()).boxed().toList()),
+                read.stream().map(InputConversion::selectItem).collect(Collectors.joining(", ")),
                 start.toEpochMilli());
     }
 
@@ -69,13 +96,18 @@ public record ScoringInput(InputColumns read, InputColumns derived, long startMi
      * thread-safe.
      */
     UnaryOperator<Page> derivation(Model model, RowExpressions expressions) {
-        List<ColumnMetadata> columns = Streams.zip(read.names().stream(), read.types().stream(), ColumnMetadata::new)
+        if (model.definition().transform().isEmpty()) {
+            return UnaryOperator.identity();
+        }
+        var settings = SourceStatements.settings(model.definition().source(), Instant.ofEpochMilli(startMillis));
+        var converted = expressions.compile(conversion, read.names(), readAs(read.types()), settings);
+        var transformed = expressions.compile(
+                model.definition().transform().get(), derived.names(), readAs(converted.types()), settings);
+        return page -> transformed.function().apply(converted.function().apply(page));
+    }
+
+    private List<ColumnMetadata> readAs(List<Type> types) {
+        return Streams.zip(read.names().stream(), types.stream(), ColumnMetadata::new)
                 .toList();
-        return model.definition()
-                .transform()
-                .map(selectList -> expressions
-                        .compile(selectList, derived.names(), columns, Instant.ofEpochMilli(startMillis))
-                        .function())
-                .orElse(UnaryOperator.identity());
     }
 }

@@ -10,6 +10,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Step;
+import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.models.syntax.ModelStatement.IfExists;
@@ -17,7 +18,6 @@ import dev.weft.sql.models.tables.InputColumnRow;
 import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.query.InternalQueries;
-import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
@@ -89,7 +89,9 @@ final class DefiningStatements {
                 create.query().text(),
                 context.catalog(),
                 context.schema(),
-                context.session().getUser());
+                context.session().getUser(),
+                context.session().getTimeZoneKey().getId(),
+                context.session().getLocale().toLanguageTag());
         ModelDefinition definition = ModelDefinition.of(
                         create.options(), source, create.program().map(Excerpt::text))
                 .transforming(create.transform().map(Excerpt::text));
@@ -232,15 +234,17 @@ final class DefiningStatements {
      * scoring could not repeat them.
      */
     private void requireRowByRow(String selectList, ModelDefinition definition, Snapshot snapshot) {
-        Function<SourceQuery, List<ColumnMetadata>> columnsOf =
-                query -> queries.describe(InternalQuery.of(query.sql(), query.user())
-                                .in(query.catalog(), query.schema())
-                                .at(snapshot))
-                        .columns();
+        Function<SourceQuery, List<ColumnMetadata>> columnsOf = query -> queries.describe(
+                        SourceStatements.of(query, Instant.now()).at(snapshot))
+                .columns();
         List<String> derived = columnsOf.apply(definition.trainingSource()).stream()
                 .map(ColumnMetadata::getName)
                 .toList();
-        expressions.compile(selectList, derived, columnsOf.apply(definition.source()), Instant.now());
+        expressions.compile(
+                selectList,
+                derived,
+                columnsOf.apply(definition.source()),
+                SourceStatements.settings(definition.source(), Instant.now()));
     }
 
     private static <T> T within(String part, Supplier<T> check) {

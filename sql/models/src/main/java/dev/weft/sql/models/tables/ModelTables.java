@@ -10,7 +10,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Program;
 import dev.weft.language.Slot;
-import dev.weft.language.network.StandardNetwork;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
@@ -155,9 +154,7 @@ public final class ModelTables implements TableProvider {
      */
     private static String tableOf(Model model, Slot slot) {
         return BlockTable.Moment.of(slot)
-                        .filter(moment -> model.options().optimization().isPresent()
-                                || List.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES)
-                                        .contains(moment.parameter()))
+                        .filter(_ -> model.optimizerState().contains(slot.family()))
                         .isPresent()
                 ? OPTIMIZER_STATE
                 : slot.family().toLowerCase(Locale.ROOT);

@@ -8,18 +8,13 @@ import java.util.Optional;
 /**
  * A statement for {@link InternalQueries}, and everything else that its answer depends on.
  *
- * @param start what {@code now()} returns
  * @param frozen tables and views that are read as they were, whatever has happened to them since
  * @param snapshot where all other names are looked up, instead of in a fresh snapshot; the caller keeps it pinned
  * @param properties Trino's session properties
  */
 public record InternalQuery(
         String sql,
-        String user,
-        String catalog,
-        String schema,
-        Instant start,
-        String timeZone,
+        QuerySettings settings,
         FrozenTables frozen,
         Optional<Snapshot> snapshot,
         Map<String, String> properties) {
@@ -36,29 +31,28 @@ public record InternalQuery(
         properties = Map.copyOf(properties);
     }
 
+    public static InternalQuery of(String sql, QuerySettings settings) {
+        return new InternalQuery(sql, settings, FrozenTables.NONE, Optional.empty(), Map.of());
+    }
+
+    /** A statement that does not depend on its settings. */
     public static InternalQuery of(String sql, String user) {
-        return new InternalQuery(
-                sql, user, "weft", "main", Instant.now(), "UTC", FrozenTables.NONE, Optional.empty(), Map.of());
+        return of(sql, new QuerySettings(user, "weft", "main", Instant.now(), "UTC", "en-US"));
     }
 
-    public InternalQuery in(String catalog, String schema) {
-        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
-    }
-
-    public InternalQuery startingAt(Instant start, String timeZone) {
-        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    public String user() {
+        return settings.user();
     }
 
     public InternalQuery reading(FrozenTables frozen) {
-        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, snapshot, properties);
     }
 
     public InternalQuery at(Snapshot snapshot) {
-        return new InternalQuery(
-                sql, user, catalog, schema, start, timeZone, frozen, Optional.of(snapshot), properties);
+        return new InternalQuery(sql, settings, frozen, Optional.of(snapshot), properties);
     }
 
     public InternalQuery with(Map<String, String> properties) {
-        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, snapshot, properties);
     }
 }

@@ -3,7 +3,6 @@ package dev.weft.sql.spi.query;
 import io.trino.spi.Page;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -13,10 +12,9 @@ public interface RowExpressions {
      * Compiles some columns of {@code SELECT selectList FROM input}.
      *
      * @param wanted the names of those columns. The input needs only the columns that they are computed from
-     * @param start what {@code current_timestamp} and its relatives return, in UTC
      * @throws TrinoException if a column is not found, or is no function of its own row alone
      */
-    Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, Instant start);
+    Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings);
 
     /**
      * @param types of the wanted columns

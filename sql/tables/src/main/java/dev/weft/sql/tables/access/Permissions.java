@@ -3,6 +3,7 @@ package dev.weft.sql.tables.access;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
@@ -16,6 +17,7 @@ import io.trino.spi.ErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
@@ -144,8 +146,15 @@ public final class Permissions {
         }
         Rights rights = Rights.of(snapshot, Models.key(model.name()));
         SourceQuery source = model.definition().trainingSource();
-        InternalQuery query = InternalQuery.of(source.sql(), user)
-                .in(source.catalog(), source.schema())
+        InternalQuery query = InternalQuery.of(
+                        source.sql(),
+                        new QuerySettings(
+                                user,
+                                source.catalog(),
+                                source.schema(),
+                                Instant.now(),
+                                source.timeZone(),
+                                source.language()))
                 .at(snapshot);
         try {
             InternalQueries.Description read =

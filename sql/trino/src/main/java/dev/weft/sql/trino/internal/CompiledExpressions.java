@@ -6,6 +6,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.inject.Injector;
+import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
 import io.trino.Session;
 import io.trino.execution.warnings.WarningCollector;
@@ -50,7 +51,6 @@ import io.trino.sql.tree.Query;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.SelectItem;
 import io.trino.sql.tree.SingleColumn;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,8 +72,9 @@ public final class CompiledExpressions implements RowExpressions {
     }
 
     @Override
-    public Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, Instant start) {
-        Session session = sessionAt(start);
+    public Projection compile(
+            String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings) {
+        Session session = sessionOf(settings);
         SymbolAllocator allocator = new SymbolAllocator(List.of());
         List<Symbol> symbols = input.stream()
                 .map(column -> allocator.newSymbol("column", column.getType()))
@@ -86,6 +87,12 @@ public final class CompiledExpressions implements RowExpressions {
                                 .toList()))
                 .build();
         List<SelectItem> items = parse(selectList);
+        if (items.stream()
+                .anyMatch(item ->
+                        item instanceof AllColumns all && all.getTarget().isPresent())) {
+            throw new TrinoException(
+                    NOT_SUPPORTED, "A star may stand only for the query's columns; name each field of a row");
+        }
         List<Expression> expressions = wanted.stream()
                 .map(name -> translate(find(name, items), scope, symbols, allocator, session))
                 .toList();
@@ -194,16 +201,18 @@ public final class CompiledExpressions implements RowExpressions {
                         .toArray(Block[]::new));
     }
 
-    private Session sessionAt(Instant start) {
-        Identity nobody = Identity.ofUser("weft");
+    private Session sessionOf(QuerySettings settings) {
+        Identity user = Identity.ofUser(settings.user());
         return Session.builder(properties)
                 .setQueryId(new QueryId("expressions"))
-                .setIdentity(nobody)
-                .setOriginalIdentity(nobody)
+                .setIdentity(user)
+                .setOriginalIdentity(user)
+                .setCatalog(settings.catalog())
+                .setSchema(settings.schema())
                 .setPath(new SqlPath(List.of(new CatalogSchemaName("system", "builtin")), ""))
-                .setTimeZoneKey(TimeZoneKey.UTC_KEY)
-                .setLocale(Locale.US)
-                .setStart(start)
+                .setTimeZoneKey(TimeZoneKey.getTimeZoneKey(settings.timeZone()))
+                .setLocale(Locale.forLanguageTag(settings.language()))
+                .setStart(settings.start())
                 .build();
     }
 }

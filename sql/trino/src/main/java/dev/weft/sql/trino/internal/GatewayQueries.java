@@ -59,7 +59,6 @@ import io.trino.transaction.TransactionManager;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -228,8 +227,8 @@ public final class GatewayQueries implements InternalQueries {
         Optional<String> none = Optional.empty();
         return new SessionContext(
                 ProtocolHeaders.TRINO_HEADERS,
-                Optional.of(query.catalog()),
-                Optional.of(query.schema()),
+                Optional.of(query.settings().catalog()),
+                Optional.of(query.settings().schema()),
                 none,
                 Optional.empty(),
                 user,
@@ -239,8 +238,8 @@ public final class GatewayQueries implements InternalQueries {
                 Optional.of(token),
                 none,
                 none,
-                Optional.of(query.timeZone()),
-                Optional.of(Locale.US.toLanguageTag()),
+                Optional.of(query.settings().timeZone()),
+                Optional.of(query.settings().language()),
                 Set.of(),
                 Arrays.stream(ClientCapabilities.values()).map(Enum::name).collect(Collectors.toSet()),
                 new ResourceEstimates(Optional.empty(), Optional.empty(), Optional.empty()),

@@ -22,8 +22,9 @@ public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes,
     public Session createSession(QueryId id, Span span, SessionContext context) {
         Session session = ordinary.createSession(id, span, context);
         return scopes.internalQuery(context.getTraceToken(), session.getUser())
-                .map(query ->
-                        QueryOrigin.ofSystem(session).setStart(query.start()).build())
+                .map(query -> QueryOrigin.ofSystem(session)
+                        .setStart(query.settings().start())
+                        .build())
                 .orElseGet(() -> QueryOrigin.ofClient(onUsualNodes(session), admission.isWithinShare(id)));
     }
 

@@ -61,6 +61,7 @@ public final class Onnx {
             Model model,
             long version,
             Encoding encoding,
+            boolean predictsLogits,
             Function<Slot, Body> weights,
             Function<Slot, OnnxVectors> vectors,
             Map<String, String> metadata) {
@@ -69,7 +70,7 @@ public final class Onnx {
                 .orElseThrow(() -> ModelException.invalid("Model '%s' has no PREDICT to export", model.name()));
         Onnx onnx = new Onnx(step, version + 1, encoding, weights, vectors);
         step.operators().forEach(operator -> onnx.values.add(onnx.translate(operator)));
-        onnx.addOutputs(encoding, model.options().network().isPresent());
+        onnx.addOutputs(encoding, model.options().network().isPresent(), predictsLogits);
         Body file = onnx.graph.toModel(model.name(), metadata);
         if (file.length() > Integer.MAX_VALUE) {
             throw ModelException.invalid("An ONNX file holds at most 2 GB; export '%s' as safetensors", model.name());
@@ -141,11 +142,12 @@ public final class Onnx {
         };
     }
 
-    private void addOutputs(Encoding encoding, boolean standardNetwork) {
+    private void addOutputs(Encoding encoding, boolean standardNetwork, boolean predictsLogits) {
         String result = values.get(step.result().orElseThrow());
         int width = shapeOf(step.result().orElseThrow()).cols();
         if (encoding.target().orElse(null) instanceof PredictionTarget.Classes classes && classes.width() == width) {
-            String probabilities = standardNetwork ? result : normalized(result);
+            String probabilities =
+                    standardNetwork ? result : predictsLogits ? graph.apply("Softmax", result) : normalized(result);
             String likeliest = graph.apply("ArgMax", Map.of("axis", 1, "keepdims", 0), probabilities);
             graph.output("prediction", graph.apply("Gather", graph.strings(classes.values()), likeliest), STRING, ROWS);
             graph.output("probabilities", probabilities, FLOAT, ROWS, width);
