@@ -1,5 +1,6 @@
 package dev.weft.harness;
 
+import io.trino.jdbc.TrinoConnection;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -34,7 +35,10 @@ public final class Sql implements AutoCloseable {
 
     public static Sql connect(String jdbcUrl, String user) {
         try {
-            return new Sql(DriverManager.getConnection(jdbcUrl, user, null));
+            Connection connection = DriverManager.getConnection(jdbcUrl, user, null);
+            // The statements about models then return their rows.
+            connection.unwrap(TrinoConnection.class).setSessionProperty("training_as_updates", "false");
+            return new Sql(connection);
         } catch (SQLException e) {
             throw new Failure(e);
         }

@@ -127,7 +127,7 @@ public final class TrainingService implements AutoCloseable {
             }
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             clusterPlanner.checkTrainable(model, asked.nodes());
-            FrozenQuery source = feeds.freeze(model.definition().trainingSource(), pin.snapshot());
+            FrozenQuery source = sourceFor(asked, model, pin.snapshot());
             TrainRequest trainRequest = inIterations(asked, model, source);
             Snapshot decidedAt = cluster.catalog()
                     .update(snapshot ->
@@ -139,6 +139,14 @@ public final class TrainingService implements AutoCloseable {
             return alreadyOrdered(decidedAt, model, trainRequest)
                     .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, trainRequest, source)));
         }
+    }
+
+    /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */
+    private FrozenQuery sourceFor(TrainRequest asked, Model model, Snapshot snapshot) {
+        return Versions.latest(snapshot, model)
+                .filter(_ -> asked.extent().equals(new TrainRequest.Iterations(0)))
+                .map(latest -> Versions.recipeOf(snapshot, model, latest).source())
+                .orElseGet(() -> feeds.freeze(model.definition().trainingSource(), snapshot));
     }
 
     private TrainRequest inIterations(TrainRequest asked, Model model, FrozenQuery source) {

@@ -31,6 +31,8 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
         return source.snapshot().equals(other.source.snapshot())
                 && model.definition().program().equals(other.model.definition().program())
                 && model.options().learningRate() == other.model.options().learningRate()
+                && model.options().optimization().equals(other.model.options().optimization())
+                && model.options().precision() == other.model.options().precision()
                 && model.options().validation().equals(other.model.options().validation());
     }
 }

@@ -166,6 +166,16 @@ public record Version(
         });
     }
 
+    /** This version as a clone has it, under the same number. */
+    public Version clonedFrom(String model, Optional<HoldoutTrend> keptTrend) {
+        return changed(copy -> {
+            copy.job = NO_JOB;
+            copy.trend = keptTrend;
+            copy.origin = Optional.of(new Origin(model, number));
+            copy.endsJob = false;
+        });
+    }
+
     private Version changed(Consumer<Copy> change) {
         Copy copy = new Copy();
         change.accept(copy);

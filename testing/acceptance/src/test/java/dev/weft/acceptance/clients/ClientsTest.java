@@ -1,5 +1,6 @@
 package dev.weft.acceptance.clients;
 
+import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,15 +108,14 @@ final class ClientsTest {
 
     @Test
     void jdbcWithExecuteUpdate() throws SQLException {
-        try (Sql updating = Sql.connect(cluster.jdbcUrl(0) + "?sessionProperties=training_as_updates:true");
-                Statement statement = updating.connection().createStatement();
-                PreparedStatement train = updating.connection().prepareStatement(TRAIN)) {
-            updating.connection().setSchema(SCHEMA);
+        try (Connection updating = DriverManager.getConnection(cluster.jdbcUrl(0), "test", null);
+                Statement statement = updating.createStatement();
+                PreparedStatement train = updating.prepareStatement(TRAIN)) {
+            updating.setSchema(SCHEMA);
             assertThat(statement.executeUpdate(CREATE)).isZero();
             assertThat(statement.executeUpdate(TRAIN)).isZero();
             assertThat(train.executeUpdate()).isZero();
-            assertThat(updating.longValue("SELECT max(version) FROM sides.versions"))
-                    .isEqualTo(80);
+            assertThat(values(statement.executeQuery("SELECT max(version) AS latest FROM sides.versions"), "latest")).containsExactly("80");
             assertThat(values(statement.executeQuery("SHOW MODELS"), "model")).contains("sides");
             assertThatThrownBy(() -> statement.executeUpdate(CREATE))
                     .hasMessageContaining("Model 'sides' already exists");

@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.training.job.control.DriverCommand.Commit;
@@ -105,7 +106,10 @@ final class VersionCommitter {
         List<IterationLoss> losses = commit.losses().stream()
                 .map(loss -> loss.iteration() == commit.version() ? loss.withHeldOut(heldOutLoss) : loss)
                 .toList();
-        history = history.append(losses, store, lease, SMALL_FILES);
+        history = resumePoint
+                .restoring()
+                .flatMap(this::wholeHistoryOf)
+                .orElseGet(() -> history.append(losses, store, lease, SMALL_FILES));
         StoredFile manifest = store.writeManifest(
                 lease,
                 SMALL_FILES,
@@ -127,6 +131,20 @@ final class VersionCommitter {
         }
         throw new ClusterException(
                 "The catalog kept changing while version %d was committed".formatted(commit.version()));
+    }
+
+    /** The history of a version that is computed again, unless it is lost too. A replay makes no checks, and has other timings. */
+    private Optional<LossHistory> wholeHistoryOf(Version lost) {
+        try {
+            LossHistory own = VersionManifest.read(store, lost.manifest()).history();
+            long replayedFrom = resumePoint.from().map(Version::number).orElse(0L);
+            own.segments().stream()
+                    .filter(segment -> segment.lastIteration() > replayedFrom)
+                    .forEach(segment -> segment.read(store));
+            return Optional.of(own);
+        } catch (LostFileException | ModelException _) {
+            return Optional.empty();
+        }
     }
 
     private Transaction replaceLost(Snapshot snapshot, Version recomputed, Lease lease) {

@@ -22,6 +22,7 @@ import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.time.Instant;
@@ -29,12 +30,15 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * Records the end of a job. If the model has a holdout, it first restores the best version after an early stop, and
+ * Records the end of a job, whose result is published only if it can be read. If the model has a holdout, it first restores the best version after an early stop, and
  * compares the result with the published version. It remembers nothing, so a new leader comes to the same verdict.
  */
 public record JobFinisher(ClusterNode cluster, Store store, Validator validator) {
     private static final Logger LOG = Logger.get(JobFinisher.class);
     private static final String NOT_SCORED = "The held-out rows could not be scored; the gateway's log says why";
+
+    private static final String OUT_OF_REACH =
+            "The job's last version could not be read when the job ended; ALTER MODEL can PUBLISH it later";
 
     public enum Outcome {
         ENDED,
@@ -50,20 +54,24 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
      */
     public Outcome finish(RunId run, Optional<String> error) {
         Snapshot snapshot = cluster.catalog().snapshot();
-        Model model = Jobs.current(snapshot, run).recipe().orElseThrow().model();
-        if (error.isPresent()
-                || model.options().validation().isEmpty()
-                || Versions.latest(snapshot, model).isEmpty()) {
+        Job current = Jobs.current(snapshot, run);
+        Model model = current.recipe().orElseThrow().model();
+        if (error.isPresent() || Versions.latest(snapshot, model).isEmpty()) {
             return commit(Jobs.end(snapshot, run, error, Instant.now()));
+        }
+        if (model.options().validation().isEmpty()) {
+            // This needs no pin: the record commits only if the model's versions are still those of the snapshot.
+            Optional<String> loss = whatIsLostOfResult(snapshot, current);
+            return loss.isPresent() && mayComputeAgain(current)
+                    ? Outcome.RESULT_LOST
+                    : commit(Jobs.end(
+                            Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), loss), Instant.now()));
         }
         try (PinnedSnapshot pin = store.pin();
                 OpenLease open = store.openLease("the result of model " + model.name())) {
             Job job = Jobs.current(pin.snapshot(), run);
-            Optional<String> loss = Versions.latest(pin.snapshot(), model)
-                    .filter(job::hasMade)
-                    .flatMap(last -> DamageProbe.whatIsLost(last, store));
-            // A job that was stopped, or whose time is up, must not compute any more.
-            if (loss.isPresent() && !job.stopping() && job.terms().deadline().isEmpty()) {
+            Optional<String> loss = whatIsLostOfResult(pin.snapshot(), job);
+            if (loss.isPresent() && mayComputeAgain(job)) {
                 return Outcome.RESULT_LOST;
             }
             Verdict verdict = loss.isPresent()
@@ -85,7 +93,18 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         }
     }
 
-    /** Ends the job where it is, for when there is no more time to wait for {@link #finish}. */
+    private Optional<String> whatIsLostOfResult(Snapshot snapshot, Job job) {
+        return Versions.latest(snapshot, job.recipe().orElseThrow().model())
+                .filter(job::hasMade)
+                .flatMap(last -> DamageProbe.whatIsLost(last, store));
+    }
+
+    /** A job that was stopped, or whose time is up, must not compute any more. */
+    private static boolean mayComputeAgain(Job job) {
+        return !job.stopping() && job.terms().deadline().isEmpty();
+    }
+
+    /** Ends the job where it is, without publishing it, for when there is no more time to wait for {@link #finish}. */
     public Outcome finishUnjudged(RunId run, Optional<String> error) {
         Snapshot snapshot = cluster.catalog().snapshot();
         boolean needsJudging = Jobs.current(snapshot, run)
@@ -95,7 +114,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 .options()
                 .validation()
                 .isPresent();
-        var objection = Optional.of(NOT_SCORED).filter(_ -> needsJudging);
+        var objection = Optional.of(needsJudging ? NOT_SCORED : OUT_OF_REACH);
         return commit(Jobs.end(
                 Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), objection), Instant.now()));
     }
@@ -123,7 +142,13 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         }
 
         Verdict verdict() {
-            Version result = restoredBest().orElse(latest);
+            Version result;
+            try {
+                result = restoredBest().orElse(latest);
+            } catch (ModelException e) {
+                String reason = "Training stopped early, but cannot go back to its best version. " + e.getMessage();
+                return new Verdict(Optional.empty(), Optional.of(reason));
+            }
             if (!job.hasMade(result)) {
                 return Verdict.NONE;
             }
@@ -147,21 +172,19 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         /**
          * Restores the best version, if the job stopped early. The restored version keeps the trend, which says that
          * training has stopped, so sending TRAIN again does nothing.
+         *
+         * @throws ModelException if that version is lost, or no longer fits the program
          */
         private Optional<Version> restoredBest() {
             boolean allowed = model.options().validation().orElseThrow().restoreBest()
-                    && latest.number() < job.terms().target().orElse(Long.MAX_VALUE)
                     && Versions.recipeOf(snapshot, model, latest).isSameCourseAs(recipe);
-            Optional<Version> best = latest.trend()
+            long target = job.terms().target().orElse(Long.MAX_VALUE);
+            return latest.trend()
                     .filter(trend -> allowed && trend.stopped() && trend.checkedVersion() == latest.number())
-                    .flatMap(trend -> Versions.find(snapshot, model, trend.bestVersion()));
-            try {
-                return best.map(version -> new SharedContent(store).restored(snapshot, model, version, job.id(), lease))
-                        .map(version -> version.measured(version.smoothedLoss(), latest.trend(), version.heldOut()));
-            } catch (ModelException e) {
-                LOG.warn("Job %d cannot restore its best version: %s", job.id(), e.getMessage());
-                return Optional.empty();
-            }
+                    .map(trend -> Versions.get(snapshot, model, new VersionSelector.Numbered(trend.bestVersion())))
+                    .filter(best -> SharedContent.numberOfRestored(snapshot, model, best) <= target)
+                    .map(best -> new SharedContent(store).restored(snapshot, model, best, job.id(), lease))
+                    .map(version -> version.measured(version.smoothedLoss(), latest.trend(), version.heldOut()));
         }
 
         private Optional<String> objectionTo(Version result, FileRef tonight, float loss) {

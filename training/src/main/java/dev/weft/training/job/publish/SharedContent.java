@@ -3,6 +3,7 @@ package dev.weft.training.job.publish;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.language.network.Optimization;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -28,10 +29,21 @@ record SharedContent(Store store) {
     private static final CopyPlacement MANIFEST =
             new CopyPlacement(Version.SAFE_COPIES, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
 
+    /**
+     * The number that a restored version gets. A step of the provisional update takes an odd iteration and then an even one, so
+     * there the content keeps its place in the step, and a number may be passed over.
+     */
+    static long numberOfRestored(Snapshot snapshot, Model model, Version original) {
+        long next = Versions.latestNumber(snapshot, model) + 1;
+        boolean inHalves =
+                model.options().optimization().filter(Optimization::provisional).isPresent();
+        return inHalves ? next + Math.floorMod(original.number() - next, 2) : next;
+    }
+
     /** The next version of a model, with an older one's content. Only a manifest is written, since the history goes on. */
     Version restored(Snapshot snapshot, Model model, Version original, long job, Lease lease) {
         requireTwoCopies(original);
-        long number = Versions.latestNumber(snapshot, model) + 1;
+        long number = numberOfRestored(snapshot, model, original);
         VersionManifest content = VersionManifest.read(store, original.manifest());
         try {
             CoverageCheck.check(model.program().step(number), content.tiles());

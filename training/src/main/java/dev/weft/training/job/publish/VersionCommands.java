@@ -10,11 +10,14 @@ import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** What a user can do with a model's versions, on any gateway. None of it copies a block. */
@@ -32,7 +35,11 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                 cluster.catalog().update(snapshot -> {
                     cluster.membership().probeMajority(snapshot);
                     var change = ModelChanges.restore(
-                            snapshot, ModelRef.to(model).get(snapshot), recipe, restored.asOf(Instant.now()));
+                            snapshot,
+                            ModelRef.to(model).get(snapshot),
+                            recipe,
+                            Versions.latestNumber(pin.snapshot(), model),
+                            restored.asOf(Instant.now()));
                     return open.lease().guardAndEnd(pin.guard(change)).build();
                 });
             }
@@ -63,11 +70,19 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Version original = Versions.get(pin.snapshot(), model, selector);
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
             new SharedContent(store).requireTwoCopies(original);
-            Version first = original.copiedAs(original.number(), Version.NO_JOB, model.name());
+            // Early stopping counts on in the clone, which therefore needs the best version too.
+            Optional<HoldoutTrend> trend = original.trend()
+                    .filter(_ -> clone.options().validation().orElseThrow().patience() > 0)
+                    .filter(_ -> new TrainingRecipe(recipe.after(), clone, recipe.source()).isSameCourseAs(recipe))
+.filter(known -> Versions.find(pin.snapshot(), model, known.bestVersion()).isPresent());
+            Optional<Version> best = trend.filter(known -> known.bestVersion() != original.number())
+                    .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
+                    .map(version -> version.clonedFrom(model.name(), version.trend()));
+            Version first = original.clonedFrom(model.name(), trend).endingJob();
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
-                return rider.apply(
-                                pin.guard(ModelChanges.createClone(snapshot, clone, recipe, first.asOf(Instant.now()))))
+                return rider.apply(pin.guard(
+                                ModelChanges.createClone(snapshot, clone, recipe, best, first.asOf(Instant.now()))))
                         .build();
             });
         }
@@ -92,7 +107,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
     }
 
     /**
-     * Moves the tag {@code published}. While a job runs, the latest version is a checkpoint, which is published only if
+     * Moves the tag {@code published} to a version that can be read. While a job runs, the latest version is a checkpoint, which is published only if
      * it is asked for by its number.
      */
     public void publish(ModelRef wanted, VersionSelector selector) {
@@ -106,7 +121,18 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                                 .formatted(model.name()));
             }
             long version = Versions.get(snapshot, model, selector).number();
-            return ModelChanges.retag(snapshot, model, edit -> edit.publish(version));
+            Transaction change = ModelChanges.retag(snapshot, model, edit -> edit.publish(version));
+            requireReadable(model, version);
+            return change;
         });
+    }
+
+    private void requireReadable(Model model, long number) {
+        try (PinnedSnapshot pin = store.pin()) {
+            Version version = Versions.get(pin.snapshot(), model, new VersionSelector.Numbered(number));
+            DamageProbe.whatIsLost(version, store).ifPresent(loss -> {
+                throw new ModelException(ModelException.Reason.LOST, loss);
+            });
+        }
     }
 }

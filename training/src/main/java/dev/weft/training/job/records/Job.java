@@ -3,6 +3,7 @@ package dev.weft.training.job.records;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.time.Instant;
@@ -73,7 +74,11 @@ public record Job(
     /** How many iterations a job that has ended has committed. */
     public long iterations() {
         long last = ending.orElseThrow().version().map(Version::number).orElse(0L);
-        return iterationsUpTo(restoredFrom().isPresent() ? last - 1 : last);
+        Optional<Long> lastCheck = restoredFrom()
+                .flatMap(_ -> ending.orElseThrow().version())
+                .flatMap(Version::trend)
+                .map(HoldoutTrend::checkedVersion);
+        return iterationsUpTo(lastCheck.orElse(last));
     }
 
     /** The job's best version, if the job ended by restoring that. The restore took a number, but was no iteration. */

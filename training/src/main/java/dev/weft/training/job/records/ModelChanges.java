@@ -12,6 +12,7 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
@@ -57,13 +58,15 @@ public final class ModelChanges {
      * Commits and publishes a version that has the content of an older one. Like {@link #startFrom}, it rewrites the model's
      * record, so that a job which has been drafted to start from the version before conflicts with it. The caller must have
      * heard from a majority of this snapshot's members since the version's manifest was synced.
+     *
+     * @param parent the version that was the latest when this one was made
      */
     public static Transaction.Builder restore(
-            Snapshot snapshot, Model model, TrainingRecipe ofTheContent, Version version) {
+            Snapshot snapshot, Model model, TrainingRecipe ofTheContent, long parent, Version version) {
         Transaction.Builder transaction =
                 Jobs.requireIdle(Transaction.on(snapshot), model).requireUnchangedUnder(Member.PREFIX);
         long latest = Versions.latestNumber(snapshot, model);
-        if (version.number() != latest + 1) {
+        if (latest != parent) {
             throw new ModelException(
                     ModelException.Reason.BUSY,
                     "Model '%s' got another version meanwhile; nothing was restored".formatted(model.name()));
@@ -75,11 +78,16 @@ public final class ModelChanges {
         return Models.put(transaction, model);
     }
 
-    /** Creates a model whose first version, which is published, has the files of another model's. */
+    /**
+     * Creates a model whose latest version, which is published, has the files of another model's.
+     *
+     * @param best an earlier version of the same course, to which early stopping may go back
+     */
     public static Transaction.Builder createClone(
-            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Version version) {
-        return new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone)
-                .append(ofTheContent.following(version.number() - 1), version)
+            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Optional<Version> best, Version version) {
+        var edit = new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone);
+        best.ifPresent(earlier -> edit.append(ofTheContent.following(earlier.number() - 1), earlier));
+        return edit.append(ofTheContent.following(version.number() - 1), version)
                 .publish(version.number())
                 .apply();
     }

@@ -242,6 +242,7 @@ final class JobsTest {
                         now(),
                         MODEL,
                         Versions.recipeOf(now(), MODEL, latest),
+                        latest.number(),
                         latest.copiedAs(latest.number() + 1, Version.NO_JOB, MODEL.name()))
                 .build();
     }

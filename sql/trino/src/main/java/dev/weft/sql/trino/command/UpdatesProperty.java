@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.command;
 
+import io.trino.Session;
 import io.trino.FullConnectorSession;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.spi.connector.ConnectorSession;
@@ -7,21 +8,27 @@ import io.trino.spi.session.PropertyMetadata;
 import java.util.List;
 
 /**
- * Lets a JDBC program send any command with {@code executeUpdate}. The driver takes a statement either for a query or for an
- * update, by what the gateway answers, and never says which its caller expects. So the connection has to.
+ * Whether the commands that change something are answered as updates, which have no rows. The JDBC driver takes a statement
+ * either for a query or for an update by what the gateway answers, never says which its caller expects, and throws after the
+ * statement has run if that was the other. Tools send DDL with {@code executeUpdate}, so for that driver updates are the default.
  */
 public final class UpdatesProperty implements SystemSessionPropertiesProvider {
     public static final String NAME = "training_as_updates";
 
+private static final String JDBC_DRIVER = "Trino JDBC Driver";
+
     static boolean isSetIn(ConnectorSession session) {
-        return ((FullConnectorSession) session).getSession().getSystemProperty(NAME, Boolean.class);
+        Session full = ((FullConnectorSession) session).getSession();
+        return full.getSystemProperties().containsKey(NAME)
+                ? full.getSystemProperty(NAME, Boolean.class)
+                : full.getUserAgent().orElse("").startsWith(JDBC_DRIVER);
     }
 
     @Override
     public List<PropertyMetadata<?>> getSessionProperties() {
         return List.of(PropertyMetadata.booleanProperty(
                 NAME,
-                "Answer CREATE MODEL, TRAIN and STOP TRAINING as updates, which JDBC's executeUpdate accepts",
+                "Answer CREATE MODEL, TRAIN and STOP TRAINING as updates, which JDBC's executeUpdate accepts. For that driver it is true unless set",
                 false,
                 false));
     }
