@@ -135,7 +135,7 @@ public record Gateway(
         var properties = new Properties();
         properties.setProperty("user", user);
         properties.setProperty("source", "weft");
-properties.setProperty("sessionProperties", "training_as_updates:false");
+        properties.setProperty("sessionProperties", "training_as_updates:false");
         properties.setProperty("SSL", String.valueOf(uri.getScheme().equals("https")));
         password.ifPresent(text -> properties.setProperty("password", text));
         certificate.ifPresent(file -> properties.setProperty("SSLTrustStorePath", file.toString()));

@@ -1,5 +1,6 @@
 package dev.weft.language.compile;
 
+import java.util.stream.IntStream;
 import static dev.weft.language.compile.Float64Interpreter.KEYS;
 import static dev.weft.language.compile.RandomForwardPass.BATCH;
 import static dev.weft.language.compile.RandomForwardPass.FEATURES;
@@ -125,6 +126,23 @@ final class GradientTest {
         assertThat(gradient("maximum(w[i-1], 0)")).containsExactly(0, 0.5, 1, 1);
         assertThat(gradient("row_maxima(w[i-1])")).containsExactly(0, 0, 0.5, 0.5);
         assertThat(gradient("pow(abs(w[i-1]), 1.5)")[1]).isZero();
+    }
+
+    @Test
+    void tablesThatTieForTheMaximumOfAUnionGetEqualShares() {
+        String text = """
+                w[0][k:1...5] AS (constant_blocks(1, 1, if(k = 2, -1, 0))), cost[i:1...] AS (SELECT max(m) FROM w[i-1][1...5])
+                MINIMIZE cost[i] OVER w""";
+        assertThat(stepsDown(text, true)).containsExactly(-0.25, -1.0, -0.25, -0.25, -0.25);
+        assertThat(stepsDown(text, false)).as("a model from before that rule").containsExactly(-0.125, -1.0, -0.125, -0.25, -0.5);
+        assertPrintsToTheSameBits(text);
+    }
+
+    private static List<Double> stepsDown(String text, boolean evenTies) {
+        var signature = new Signature(BATCH, FEATURES, LABELS, 7, Map.of("learning_rate", 1.0), ExtraInputs.NONE, evenTies);
+        Run run = new Run(ProgramCompiler.bind(text, signature));
+        run.step(batch(new Random(0)));
+        return IntStream.rangeClosed(1, 5).mapToObj(table -> run.get("w", table)[0][0]).toList();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.weft.acceptance.clients;
 
-import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.weft.harness.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -115,7 +115,8 @@ final class ClientsTest {
             assertThat(statement.executeUpdate(CREATE)).isZero();
             assertThat(statement.executeUpdate(TRAIN)).isZero();
             assertThat(train.executeUpdate()).isZero();
-            assertThat(values(statement.executeQuery("SELECT max(version) AS latest FROM sides.versions"), "latest")).containsExactly("80");
+            assertThat(values(statement.executeQuery("SELECT max(version) AS latest FROM sides.versions"), "latest"))
+                    .containsExactly("80");
             assertThat(values(statement.executeQuery("SHOW MODELS"), "model")).contains("sides");
             assertThatThrownBy(() -> statement.executeUpdate(CREATE))
                     .hasMessageContaining("Model 'sides' already exists");

@@ -126,6 +126,26 @@ final class ExchangeTest {
     }
 
     @Test
+    void stateThatIsNamedLikeAMomentIsKeptAndLogitsStayLogits() throws OrtException {
+        String create = """
+                CREATE OR REPLACE MODEL %s WITH (label = 'fragile', standardize = false) AS SELECT weight, fragile FROM things
+                USING RECURSIVE
+                    w[0] AS (zero_blocks(1, 1)), input_moment1[0] AS (zero_blocks(1, 1)), input_moment1[i:1...] AS (input_moment1[i-1] + 0.25),
+                    z[i:1...] AS (concat(features[i] + 0 * w[i-1], 0 * features[i] + input_moment1[i-1])), cost[i:1...] AS (mean(z[i]))
+                MINIMIZE cost[i] OVER w PREDICT z[i]""";
+        sql.execute(create.formatted("handmade"));
+        sql.execute("TRAIN MODEL handmade FOR 3 ITERATIONS");
+        sql.execute(create.formatted("imported"));
+        cluster.weft("import", "imported", export("handmade", "named.safetensors").toString()).orThrow();
+
+        // The logits 0.25 and 0.75 look like probabilities.
+        double expected = 1 / (1 + Math.exp(-0.5));
+        assertThat(sql.doubleValue("SELECT probabilities[2] FROM TABLE(predict('imported', TABLE(SELECT 0.25 AS weight)))")).isCloseTo(expected, within(1e-6));
+        float[][] probabilities = (float[][]) OnnxFile.run(export("handmade", "named.onnx"), Map.of("weight", new double[] {0.25})).get("probabilities");
+        assertThat((double) probabilities[0][1]).isCloseTo(expected, within(1e-6));
+    }
+
+    @Test
     void aColumnCannotShareItsNameWithAnOutput() {
         sql.execute("CREATE MODEL stacked WITH (label = 'kind') AS SELECT weight AS prediction, kind FROM things");
         sql.execute("TRAIN MODEL stacked FOR 1 ITERATIONS");

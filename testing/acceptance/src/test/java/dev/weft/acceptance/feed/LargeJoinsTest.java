@@ -33,6 +33,11 @@ final class LargeJoinsTest {
 
             assertThat(train(sql, "joined", joined))
                     .isEqualTo(train(sql, "plain", EXAMPLES.formatted("2 * length(note)", "notes")));
+
+            // The only whole number that the join can be sliced by has no name here.
+            sql.execute("""
+                    CREATE MODEL unnamed WITH (label = 'label', id = '_col0', hidden = ARRAY[4])
+                    AS SELECT (id + 0), length(a.note || b.note) AS letters, id % 3 = 0 AS label FROM notes a JOIN notes b USING (id)""");
         }
     }
 

@@ -244,9 +244,52 @@ final class LostDisksTest {
         }
     }
 
+    @Test
+    void aLostBestVersionIsNamedAndNothingIsPublishedInItsPlace() throws IOException {
+        create("overfitted", ", id = 'id', holdout = 0.2, validate_every = 10, patience = 3, min_delta = 1", "SELECT n AS id, * FROM numbers");
+        sql.execute("TRAIN MODEL overfitted TO VERSION 25 WITH (publish = false)");
+        lose("overfitted", 10);
+        assertThat(Models.row(sql, "TRAIN MODEL overfitted TO VERSION 100"))
+                .containsEntry("published", false)
+                .hasEntrySatisfying("not_published_because", reason -> assertThat((String) reason).contains("Version 10 has lost every copy"));
+        assertThatThrownBy(() -> sql.execute("ALTER MODEL overfitted PUBLISH VERSION 10")).hasMessageContaining("Version 10 has lost every copy");
+        sql.execute("DROP MODEL overfitted");
+    }
+
+    @Test
+    void aVersionIsComputedAgainWithItsHistoryAfterItsSourceIsGone() throws IOException {
+        sql.execute("CREATE TABLE fleeting AS SELECT n AS id, * FROM numbers");
+        create("replayed", ", id = 'id', holdout = 0.2, validate_every = 50", "TABLE fleeting");
+        sql.execute("TRAIN MODEL replayed TO VERSION 200");
+        awaitSafe("replayed");
+        String history = "SELECT iteration, loss, holdout_loss FROM replayed.history ORDER BY 1";
+        List<List<Object>> before = sql.rows(history);
+        Object weights = Models.digest(sql, "replayed");
+        sql.execute("DROP TABLE fleeting");
+        for (Object version : sql.column("SELECT version FROM replayed.versions ORDER BY 1")) {
+            lose("replayed", (long) version);
+        }
+
+        sql.execute("TRAIN MODEL replayed TO VERSION 0");
+        assertThat(Models.digest(sql, "replayed")).isEqualTo(weights);
+        assertThat(sql.rows(history)).isEqualTo(before);
+        sql.execute("DROP MODEL replayed");
+    }
+
+    private static void lose(String model, long version) throws IOException {
+        for (String file : files(model, "version = " + version)) {
+            for (Path copy : Copies.of(cluster, file)) {
+                Files.deleteIfExists(copy);
+            }
+        }
+    }
+
+    private static void create(String model, String moreOptions, String source) {
+        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2%s) AS %s".formatted(model, moreOptions, source));
+    }
+
     private static void create(String model, String moreOptions) {
-        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2%s) AS TABLE numbers"
-                .formatted(model, moreOptions));
+        create(model, moreOptions, "TABLE numbers");
     }
 
     private static List<Path> copiesIn(LocalCluster some) throws IOException {

@@ -200,6 +200,24 @@ class HiddenRowsTest {
         return seen;
     }
 
+    /** Beyond some number of rows the system estimates a source before it reads it, which is not the reader's EXPLAIN. */
+    @Test
+    void aModelCanBeTrainedOnAViewOfALargeTable() {
+        admin.execute("CREATE TABLE crowd AS SELECT n, n % 2 AS odd FROM TABLE(sequence(1, 1000000)) t(n)");
+        share("most", "SELECT * FROM crowd WHERE n > 10");
+        admin.execute("CREATE USER modeller PASSWORD '%s'".formatted(passwordOf("modeller")));
+        admin.execute("GRANT SELECT ON most TO modeller");
+        admin.execute("GRANT CREATE ON CATALOG weft TO modeller");
+        try (Sql modeller = cluster.connect(0, "modeller", passwordOf("modeller"), "")) {
+            modeller.execute("CREATE MODEL of_most WITH (label = 'odd', hidden = ARRAY[]) TRANSFORM (n / 2e0 AS half, odd) AS TABLE most");
+            modeller.execute("TRAIN MODEL of_most TO VERSION 1");
+            assertThatThrownBy(() -> modeller.run("EXPLAIN TABLE most")).hasMessageContaining("show the plan");
+            admin.execute("REVOKE SELECT ON most FROM modeller");
+            admin.execute("DROP TABLE crowd");
+            assertThat(modeller.rows("SELECT prediction FROM TABLE(predict('of_most', TABLE(SELECT 3 AS n)))")).hasSize(1);
+        }
+    }
+
     private static void share(String view, String query) {
         admin.execute("CREATE VIEW %s AS %s".formatted(view, query));
         admin.execute("GRANT SELECT ON %s TO reader".formatted(view));

@@ -39,7 +39,6 @@ final class HoldoutCollector implements ScanCollector {
 
     private final SourceScan.Hold hold;
 
-
     /** By rank, and then by digest, since different rows can share a rank. */
     private final NavigableMap<Long, Map<Long, Kept>> kept = new TreeMap<>();
 

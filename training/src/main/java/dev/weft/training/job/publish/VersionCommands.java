@@ -74,7 +74,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Optional<HoldoutTrend> trend = original.trend()
                     .filter(_ -> clone.options().validation().orElseThrow().patience() > 0)
                     .filter(_ -> new TrainingRecipe(recipe.after(), clone, recipe.source()).isSameCourseAs(recipe))
-.filter(known -> Versions.find(pin.snapshot(), model, known.bestVersion()).isPresent());
+                    .filter(known -> Versions.find(pin.snapshot(), model, known.bestVersion())
+                            .isPresent());
             Optional<Version> best = trend.filter(known -> known.bestVersion() != original.number())
                     .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
                     .map(version -> version.clonedFrom(model.name(), version.trend()));

@@ -64,14 +64,23 @@ record InputConversion(ColumnMetadata given, Type trained) {
 
     /** Whether two types are built alike, and each pair of their simple parts passes a test. A NULL passes for anything. */
     private static boolean everyPart(Type from, Type to, BiPredicate<Type, Type> test) {
-        List<Type> ours = from.getTypeParameters();
-        List<Type> theirs = to.getTypeParameters();
+        List<Type> ours = partsOf(from);
+        List<Type> theirs = partsOf(to);
         if (ours.isEmpty() || theirs.isEmpty()) {
             return test.test(from, to);
         }
         return from.getBaseName().equals(to.getBaseName())
                 && fieldNames(from).equals(fieldNames(to))
                 && IntStream.range(0, ours.size()).allMatch(part -> everyPart(ours.get(part), theirs.get(part), test));
+    }
+
+    private static List<Type> partsOf(Type type) {
+        return switch (type) {
+            case ArrayType array -> List.of(array.getElementType());
+            case MapType map -> List.of(map.getKeyType(), map.getValueType());
+            case RowType row -> row.getFields().stream().map(RowType.Field::getType).toList();
+            default -> List.of();
+        };
     }
 
     private static List<String> fieldNames(Type type) {

@@ -1,7 +1,7 @@
 package dev.weft.sql.trino.command;
 
-import io.trino.Session;
 import io.trino.FullConnectorSession;
+import io.trino.Session;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.session.PropertyMetadata;
@@ -15,7 +15,7 @@ import java.util.List;
 public final class UpdatesProperty implements SystemSessionPropertiesProvider {
     public static final String NAME = "training_as_updates";
 
-private static final String JDBC_DRIVER = "Trino JDBC Driver";
+    private static final String JDBC_DRIVER = "Trino JDBC Driver";
 
     static boolean isSetIn(ConnectorSession session) {
         Session full = ((FullConnectorSession) session).getSession();

@@ -1,0 +1,102 @@
+package dev.weft.acceptance.models;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
+import static dev.weft.acceptance.models.Models.digest;
+import static dev.weft.acceptance.models.Models.row;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import dev.weft.harness.Sql;
+import dev.weft.harness.LocalCluster;
+/** What a restore, a clone, a changed option and the printed form do to the course that training takes. */
+final class CourseOfTrainingTest {
+    /** No check improves by that much, so the first one is the best and training stops at the fourth. */
+    private static final String STOPPING = "holdout = 0.2, validate_every = 10, patience = 3, min_delta = 1";
+
+    private static Sql sql;
+
+    @BeforeAll
+    static void makeExamples() {
+        sql = LocalCluster.shared().connectToNewSchema("course");
+        sql.execute("CREATE TABLE examples AS SELECT id, signal, label FROM TABLE(generate_examples(rows => 1000, inputs => 8, classes => 2))");
+    }
+
+    @AfterAll
+    static void disconnect() {
+        sql.close();
+    }
+
+    /** At a rate of 0, further iterations only finish the step that is under way. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 11})
+    void aRestoreKeepsItsPlaceInAProvisionalStep(int version) {
+        create("halved", "provisional_update = true");
+        sql.execute("TRAIN MODEL halved TO VERSION " + version);
+        sql.execute("ALTER MODEL halved SET (learning_rate = 0)");
+        sql.execute("TRAIN MODEL halved FOR 6 ITERATIONS");
+        Object settled = digest(sql, "halved");
+        for (int restores = 0; restores < 2; restores++) {
+            sql.execute("ALTER MODEL halved RESTORE VERSION " + version);
+            sql.execute("TRAIN MODEL halved FOR %d ITERATIONS".formatted(6 + restores));
+            assertThat(digest(sql, "halved")).isEqualTo(settled);
+        }
+    }
+
+    @Test
+    void earlyStoppingKeepsThatPlaceToo() {
+        create("halved_early", STOPPING + ", provisional_update = true");
+        assertThat(row(sql, "TRAIN MODEL halved_early TO VERSION 100"))
+                .containsEntry("version", 42L)
+                .containsEntry("iterations", 40L)
+                .containsEntry("restored_from", 10L);
+        create("halved_early", STOPPING + ", provisional_update = true");
+        assertThat(row(sql, "TRAIN MODEL halved_early TO VERSION 41")).as("a restore never passes the target").containsEntry("version", 40L);
+    }
+
+    @Test
+    void everyOptionOfTheOptimizerStartsTheCountAfresh() {
+        create("altered", STOPPING);
+        for (String option : new String[] {"weight_decay = 0.1", "clip_norm = 1", "decay_iterations = 900", "precision = 'mixed'"}) {
+            assertThat(row(sql, "TRAIN MODEL altered FOR 100 ITERATIONS")).containsEntry("stopped_early", true);
+            sql.execute("ALTER MODEL altered SET (%s)".formatted(option));
+            assertThat(row(sql, "TRAIN MODEL altered FOR 5 ITERATIONS")).as(option).containsEntry("iterations", 5L);
+        }
+    }
+
+    @Test
+    void aCloneStopsWhereItsOriginalDoes() {
+        create("elder", STOPPING);
+        sql.execute("TRAIN MODEL elder TO VERSION 25");
+        sql.execute("CREATE MODEL younger CLONE elder");
+        Map<String, Object> end = row(sql, "TRAIN MODEL elder TO VERSION 100");
+        sql.execute("CREATE MODEL stopped_too CLONE elder");
+        sql.execute("CREATE MODEL going_on CLONE elder WITH (learning_rate = 0.001)");
+        sql.execute("DROP MODEL elder");
+        assertThat(row(sql, "TRAIN MODEL younger TO VERSION 100"))
+                .containsEntry("version", 41L)
+                .containsEntry("restored_from", 10L)
+                .containsEntry("published", true)
+                .containsEntry("fingerprint", end.get("fingerprint"));
+        assertThat(row(sql, "TRAIN MODEL stopped_too TO VERSION 100")).containsEntry("iterations", 0L);
+        assertThat(row(sql, "TRAIN MODEL going_on FOR 5 ITERATIONS")).containsEntry("iterations", 5L);
+    }
+
+    @Test
+    void thePrintedFormOfAQuantileModelIsJudgedAlike() {
+        sql.execute("""
+                CREATE MODEL upper WITH (label = 'y', task = 'regression', quantile = 0.9, id = 'id', holdout = 0.2, hidden = ARRAY[4])
+                AS SELECT id, signal, sin(id) AS y FROM examples""");
+        sql.execute(((String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL upper")).replace("MODEL upper", "MODEL upper_printed"));
+        Map<String, Object> end = row(sql, "TRAIN MODEL upper TO VERSION 10");
+        assertThat(row(sql, "TRAIN MODEL upper_printed TO VERSION 10"))
+                .containsEntry("fingerprint", end.get("fingerprint"))
+                .containsEntry("holdout_loss", end.get("holdout_loss"));
+    }
+
+    private static void create(String model, String options) {
+        sql.execute("CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], learning_rate = 0.1, %s) AS TABLE examples".formatted(model, options));
+    }
+}

@@ -1,0 +1,43 @@
+-- What a program of one's own predicts, keeps and is measured by.
+CREATE TABLE points AS SELECT n, sin(n) AS a, cos(3 * n) AS b, sin(n) > 0 AS y FROM TABLE(sequence(1, 1000)) t(n);
+
+-- Logits get their softmax also in a row where they happen to sum to 1, and probabilities that no softmax made stay as they are.
+CREATE MODEL own_logits WITH (label = 'y', standardize = false) AS SELECT a, b, y FROM points USING RECURSIVE
+    w[i:0...] AS (constant_blocks(1, 2, 1)), z[i:1...] AS (features[i] * w[i-1]) PREDICT z[i];
+CREATE MODEL own_shares WITH (label = 'y', standardize = false) AS SELECT a, b, y FROM points USING RECURSIVE
+    w[i:0...] AS (constant_blocks(2, 1, 1)), p[i:1...] AS (matmul(features[i], w[i-1]) / 4), z[i:1...] AS (concat(1 - p[i], p[i])) PREDICT z[i];
+-- quiet
+TRAIN MODEL own_logits TO VERSION 0;
+-- quiet
+TRAIN MODEL own_shares TO VERSION 0;
+SELECT round(probabilities[2], 4) AS of_logits FROM TABLE(predict('own_logits', TABLE(SELECT 0.25 AS a, 0.75 AS b)));
+SELECT round(probabilities[2], 4) AS of_shares FROM TABLE(predict('own_shares', TABLE(SELECT 0.25 AS a, 0.75 AS b)));
+DROP MODEL own_logits;
+DROP MODEL own_shares;
+
+-- State that is only named like a moment has its own table.
+CREATE MODEL own_state WITH (optimizer = 'momentum') AS SELECT a FROM points USING RECURSIVE
+    w[0] AS (zero_blocks(1, 1)), input_moment1[0] AS (zero_blocks(1, 1)), w_moment2[0] AS (zero_blocks(1, 1)),
+    input_moment1[i:1...] AS (input_moment1[i-1] + 1), w_moment2[i:1...] AS (w_moment2[i-1] + 1), cost[i:1...] AS (total(w[i-1])) MINIMIZE cost[i] OVER w;
+-- quiet
+TRAIN MODEL own_state TO VERSION 2;
+SELECT parameter, moment FROM own_state.optimizer_state;
+SELECT total(a.block) AS first, total(b.block) AS second FROM own_state.input_moment1 a, own_state.w_moment2 b;
+DROP MODEL own_state;
+
+-- The printed form of a quantile model is judged by the same loss.
+CREATE MODEL own_quantile WITH (label = 'a', task = 'regression', quantile = 0.9, holdout = 'n > 500') TRANSFORM (a, b) AS SELECT * FROM points USING RECURSIVE
+    w[0] AS (zero_blocks(1, 1)), z[i:1...] AS (matmul(features[i], w[i-1])), cost[i:1...] AS (mean(abs(z[i] - labels[i]))) MINIMIZE cost[i] OVER w PREDICT z[i];
+-- quiet
+TRAIN MODEL own_quantile TO VERSION 2;
+SELECT CAST(quantile_loss AS real) = (SELECT CAST(holdout_loss AS real) FROM own_quantile.versions WHERE version = 2) AS alike
+FROM TABLE(evaluate('own_quantile', TABLE(SELECT * FROM points WHERE n > 500)));
+DROP MODEL own_quantile;
+
+-- The id of an embedded UUID is the hash of its 16 bytes.
+CREATE TABLE customers AS SELECT CAST(md5(to_big_endian_64(n % 300)) AS uuid) AS customer, y FROM points;
+CREATE MODEL own_keys WITH (label = 'y') AS SELECT * FROM customers;
+-- quiet
+TRAIN MODEL own_keys TO VERSION 8;
+SELECT count(*) AS keys, count_if(key_id IN (SELECT from_big_endian_64(xxhash64(CAST(customer AS varbinary))) FROM customers)) AS found FROM own_keys.embeddings;
+DROP MODEL own_keys;
