@@ -9,9 +9,19 @@ import java.util.List;
  * @param files what a catalog entry must keep alive for the snapshot to stay readable
  * @param tables the name and version of each table, for people to read
  * @param timeMillis what {@code current_timestamp} and its relatives return
+ * @param portableMath whether {@code ln} and its like gave the same bits on any processor. They did not when an older release froze it
  */
 public record FrozenQuery(
-        SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
+        SourceQuery query,
+        String snapshot,
+        List<String> files,
+        List<String> tables,
+        long timeMillis,
+        boolean portableMath) {
+    public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
+        this(query, snapshot, files, tables, timeMillis, true);
+    }
+
     public FrozenQuery {
         files = List.copyOf(files);
         tables = List.copyOf(tables);
@@ -19,6 +29,6 @@ public record FrozenQuery(
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, portableMath);
     }
 }

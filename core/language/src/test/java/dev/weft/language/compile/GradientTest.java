@@ -1,6 +1,5 @@
 package dev.weft.language.compile;
 
-import java.util.stream.IntStream;
 import static dev.weft.language.compile.Float64Interpreter.KEYS;
 import static dev.weft.language.compile.RandomForwardPass.BATCH;
 import static dev.weft.language.compile.RandomForwardPass.FEATURES;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,15 +134,20 @@ final class GradientTest {
                 w[0][k:1...5] AS (constant_blocks(1, 1, if(k = 2, -1, 0))), cost[i:1...] AS (SELECT max(m) FROM w[i-1][1...5])
                 MINIMIZE cost[i] OVER w""";
         assertThat(stepsDown(text, true)).containsExactly(-0.25, -1.0, -0.25, -0.25, -0.25);
-        assertThat(stepsDown(text, false)).as("a model from before that rule").containsExactly(-0.125, -1.0, -0.125, -0.25, -0.5);
+        assertThat(stepsDown(text, false))
+                .as("a model from before that rule")
+                .containsExactly(-0.125, -1.0, -0.125, -0.25, -0.5);
         assertPrintsToTheSameBits(text);
     }
 
     private static List<Double> stepsDown(String text, boolean evenTies) {
-        var signature = new Signature(BATCH, FEATURES, LABELS, 7, Map.of("learning_rate", 1.0), ExtraInputs.NONE, evenTies);
+        var signature =
+                new Signature(BATCH, FEATURES, LABELS, 7, Map.of("learning_rate", 1.0), ExtraInputs.NONE, evenTies);
         Run run = new Run(ProgramCompiler.bind(text, signature));
         run.step(batch(new Random(0)));
-        return IntStream.rangeClosed(1, 5).mapToObj(table -> run.get("w", table)[0][0]).toList();
+        return IntStream.rangeClosed(1, 5)
+                .mapToObj(table -> run.get("w", table)[0][0])
+                .toList();
     }
 
     @Test

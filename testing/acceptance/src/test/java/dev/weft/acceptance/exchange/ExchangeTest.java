@@ -136,12 +136,20 @@ final class ExchangeTest {
         sql.execute(create.formatted("handmade"));
         sql.execute("TRAIN MODEL handmade FOR 3 ITERATIONS");
         sql.execute(create.formatted("imported"));
-        cluster.weft("import", "imported", export("handmade", "named.safetensors").toString()).orThrow();
+        cluster.weft(
+                        "import",
+                        "imported",
+                        export("handmade", "named.safetensors").toString())
+                .orThrow();
 
         // The logits 0.25 and 0.75 look like probabilities.
         double expected = 1 / (1 + Math.exp(-0.5));
-        assertThat(sql.doubleValue("SELECT probabilities[2] FROM TABLE(predict('imported', TABLE(SELECT 0.25 AS weight)))")).isCloseTo(expected, within(1e-6));
-        float[][] probabilities = (float[][]) OnnxFile.run(export("handmade", "named.onnx"), Map.of("weight", new double[] {0.25})).get("probabilities");
+        assertThat(sql.doubleValue(
+                        "SELECT probabilities[2] FROM TABLE(predict('imported', TABLE(SELECT 0.25 AS weight)))"))
+                .isCloseTo(expected, within(1e-6));
+        float[][] probabilities =
+                (float[][]) OnnxFile.run(export("handmade", "named.onnx"), Map.of("weight", new double[] {0.25}))
+                        .get("probabilities");
         assertThat((double) probabilities[0][1]).isCloseTo(expected, within(1e-6));
     }
 

@@ -1,16 +1,18 @@
 package dev.weft.acceptance.feed;
 
-import java.util.stream.Stream;
-import java.util.function.DoubleUnaryOperator;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.sql.SQLException;
-import io.trino.jdbc.TrinoConnection;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.weft.harness.Sql;
+
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import io.trino.jdbc.TrinoConnection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** A model's SQL means what it meant to the client that wrote it, on any gateway and any processor. */
 final class SourceSettingsTest {
     private static final String EVENTS = """
@@ -30,15 +32,22 @@ final class SourceSettingsTest {
             connection.setLocale(Locale.GERMANY);
             abroad.execute(EVENTS);
             abroad.execute("CREATE TABLE prepared AS SELECT %s, %s AS held FROM events".formatted(FEATURES, HOLDOUT));
-            abroad.execute("CREATE MODEL abroad_stored WITH (label = 'y') AS SELECT hour, weekday, who, y FROM prepared WHERE NOT held");
-            abroad.execute("CREATE MODEL abroad_query WITH (label = 'y') AS SELECT %s FROM events WHERE NOT %s".formatted(FEATURES, HOLDOUT));
-            abroad.execute("CREATE MODEL abroad_transform WITH (label = 'y', holdout = '%s') TRANSFORM (%s) AS TABLE events".formatted(HOLDOUT, FEATURES));
+            abroad.execute(
+                    "CREATE MODEL abroad_stored WITH (label = 'y') AS SELECT hour, weekday, who, y FROM prepared WHERE NOT held");
+            abroad.execute("CREATE MODEL abroad_query WITH (label = 'y') AS SELECT %s FROM events WHERE NOT %s"
+                    .formatted(FEATURES, HOLDOUT));
+            abroad.execute(
+                    "CREATE MODEL abroad_transform WITH (label = 'y', holdout = '%s') TRANSFORM (%s) AS TABLE events"
+                            .formatted(HOLDOUT, FEATURES));
 
             List<Object> fingerprints = Stream.of("abroad_stored", "abroad_query", "abroad_transform")
-                    .map(model -> home.rows("TRAIN MODEL %s TO VERSION 10".formatted(model)).getFirst().get(6))
+                    .map(model -> home.rows("TRAIN MODEL %s TO VERSION 10".formatted(model))
+                            .getFirst()
+                            .get(6))
                     .toList();
             assertThat(fingerprints).containsOnly(fingerprints.getFirst());
-            String scores = "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('%s', TABLE(source_settings.%s)))";
+            String scores =
+                    "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('%s', TABLE(source_settings.%s)))";
             assertThat(home.value(scores.formatted("abroad_transform", "events")))
                     .isEqualTo(home.value(scores.formatted("abroad_stored", "prepared")));
         }
@@ -59,7 +68,8 @@ final class SourceSettingsTest {
                 "cbrt(x)", StrictMath::cbrt);
         try (Sql sql = LocalCluster.shared().connect()) {
             functions.forEach((function, portable) -> assertThat(
-                            sql.rows("SELECT x, %s FROM (SELECT n / 1e3 AS x FROM TABLE(sequence(1, 5000)) t(n))".formatted(function)))
+                            sql.rows("SELECT x, %s FROM (SELECT n / 1e3 AS x FROM TABLE(sequence(1, 5000)) t(n))"
+                                    .formatted(function)))
                     .filteredOn(row -> !row.get(1).equals(portable.applyAsDouble((double) row.get(0))))
                     .as(function)
                     .isEmpty());

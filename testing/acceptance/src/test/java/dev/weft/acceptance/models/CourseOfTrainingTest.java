@@ -1,16 +1,18 @@
 package dev.weft.acceptance.models;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 import static dev.weft.acceptance.models.Models.digest;
 import static dev.weft.acceptance.models.Models.row;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.weft.harness.Sql;
+
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What a restore, a clone, a changed option and the printed form do to the course that training takes. */
 final class CourseOfTrainingTest {
     /** No check improves by that much, so the first one is the best and training stops at the fourth. */
@@ -21,7 +23,8 @@ final class CourseOfTrainingTest {
     @BeforeAll
     static void makeExamples() {
         sql = LocalCluster.shared().connectToNewSchema("course");
-        sql.execute("CREATE TABLE examples AS SELECT id, signal, label FROM TABLE(generate_examples(rows => 1000, inputs => 8, classes => 2))");
+        sql.execute(
+                "CREATE TABLE examples AS SELECT id, signal, label FROM TABLE(generate_examples(rows => 1000, inputs => 8, classes => 2))");
     }
 
     @AfterAll
@@ -53,16 +56,21 @@ final class CourseOfTrainingTest {
                 .containsEntry("iterations", 40L)
                 .containsEntry("restored_from", 10L);
         create("halved_early", STOPPING + ", provisional_update = true");
-        assertThat(row(sql, "TRAIN MODEL halved_early TO VERSION 41")).as("a restore never passes the target").containsEntry("version", 40L);
+        assertThat(row(sql, "TRAIN MODEL halved_early TO VERSION 41"))
+                .as("a restore never passes the target")
+                .containsEntry("version", 40L);
     }
 
     @Test
     void everyOptionOfTheOptimizerStartsTheCountAfresh() {
         create("altered", STOPPING);
-        for (String option : new String[] {"weight_decay = 0.1", "clip_norm = 1", "decay_iterations = 900", "precision = 'mixed'"}) {
+        for (String option :
+                new String[] {"weight_decay = 0.1", "clip_norm = 1", "decay_iterations = 900", "precision = 'mixed'"}) {
             assertThat(row(sql, "TRAIN MODEL altered FOR 100 ITERATIONS")).containsEntry("stopped_early", true);
             sql.execute("ALTER MODEL altered SET (%s)".formatted(option));
-            assertThat(row(sql, "TRAIN MODEL altered FOR 5 ITERATIONS")).as(option).containsEntry("iterations", 5L);
+            assertThat(row(sql, "TRAIN MODEL altered FOR 5 ITERATIONS"))
+                    .as(option)
+                    .containsEntry("iterations", 5L);
         }
     }
 
@@ -89,7 +97,8 @@ final class CourseOfTrainingTest {
         sql.execute("""
                 CREATE MODEL upper WITH (label = 'y', task = 'regression', quantile = 0.9, id = 'id', holdout = 0.2, hidden = ARRAY[4])
                 AS SELECT id, signal, sin(id) AS y FROM examples""");
-        sql.execute(((String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL upper")).replace("MODEL upper", "MODEL upper_printed"));
+        sql.execute(((String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL upper"))
+                .replace("MODEL upper", "MODEL upper_printed"));
         Map<String, Object> end = row(sql, "TRAIN MODEL upper TO VERSION 10");
         assertThat(row(sql, "TRAIN MODEL upper_printed TO VERSION 10"))
                 .containsEntry("fingerprint", end.get("fingerprint"))
@@ -97,6 +106,8 @@ final class CourseOfTrainingTest {
     }
 
     private static void create(String model, String options) {
-        sql.execute("CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], learning_rate = 0.1, %s) AS TABLE examples".formatted(model, options));
+        sql.execute(
+                "CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], learning_rate = 0.1, %s) AS TABLE examples"
+                        .formatted(model, options));
     }
 }

@@ -246,13 +246,19 @@ final class LostDisksTest {
 
     @Test
     void aLostBestVersionIsNamedAndNothingIsPublishedInItsPlace() throws IOException {
-        create("overfitted", ", id = 'id', holdout = 0.2, validate_every = 10, patience = 3, min_delta = 1", "SELECT n AS id, * FROM numbers");
+        create(
+                "overfitted",
+                ", id = 'id', holdout = 0.2, validate_every = 10, patience = 3, min_delta = 1",
+                "SELECT n AS id, * FROM numbers");
         sql.execute("TRAIN MODEL overfitted TO VERSION 25 WITH (publish = false)");
         lose("overfitted", 10);
         assertThat(Models.row(sql, "TRAIN MODEL overfitted TO VERSION 100"))
                 .containsEntry("published", false)
-                .hasEntrySatisfying("not_published_because", reason -> assertThat((String) reason).contains("Version 10 has lost every copy"));
-        assertThatThrownBy(() -> sql.execute("ALTER MODEL overfitted PUBLISH VERSION 10")).hasMessageContaining("Version 10 has lost every copy");
+                .hasEntrySatisfying(
+                        "not_published_because",
+                        reason -> assertThat((String) reason).contains("Version 10 has lost every copy"));
+        assertThatThrownBy(() -> sql.execute("ALTER MODEL overfitted PUBLISH VERSION 10"))
+                .hasMessageContaining("Version 10 has lost every copy");
         sql.execute("DROP MODEL overfitted");
     }
 
@@ -285,7 +291,8 @@ final class LostDisksTest {
     }
 
     private static void create(String model, String moreOptions, String source) {
-        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2%s) AS %s".formatted(model, moreOptions, source));
+        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2%s) AS %s"
+                .formatted(model, moreOptions, source));
     }
 
     private static void create(String model, String moreOptions) {

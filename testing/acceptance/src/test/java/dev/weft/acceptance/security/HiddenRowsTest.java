@@ -209,12 +209,14 @@ class HiddenRowsTest {
         admin.execute("GRANT SELECT ON most TO modeller");
         admin.execute("GRANT CREATE ON CATALOG weft TO modeller");
         try (Sql modeller = cluster.connect(0, "modeller", passwordOf("modeller"), "")) {
-            modeller.execute("CREATE MODEL of_most WITH (label = 'odd', hidden = ARRAY[]) TRANSFORM (n / 2e0 AS half, odd) AS TABLE most");
+            modeller.execute(
+                    "CREATE MODEL of_most WITH (label = 'odd', hidden = ARRAY[]) TRANSFORM (n / 2e0 AS half, odd) AS TABLE most");
             modeller.execute("TRAIN MODEL of_most TO VERSION 1");
             assertThatThrownBy(() -> modeller.run("EXPLAIN TABLE most")).hasMessageContaining("show the plan");
             admin.execute("REVOKE SELECT ON most FROM modeller");
             admin.execute("DROP TABLE crowd");
-            assertThat(modeller.rows("SELECT prediction FROM TABLE(predict('of_most', TABLE(SELECT 3 AS n)))")).hasSize(1);
+            assertThat(modeller.rows("SELECT prediction FROM TABLE(predict('of_most', TABLE(SELECT 3 AS n)))"))
+                    .hasSize(1);
         }
     }
 

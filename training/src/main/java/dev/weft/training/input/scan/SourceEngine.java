@@ -12,6 +12,11 @@ import java.util.Map;
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
+    /**
+     * Refuses a query that an older release froze, if it would give other rows now than it did then.
+     */
+    void requireSameRows(FrozenQuery source);
+
     List<SourceColumn> columns(FrozenQuery source);
 
     /** The rows of the stored tables that a source reads, which are known without reading them. */

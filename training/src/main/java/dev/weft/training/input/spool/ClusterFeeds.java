@@ -75,6 +75,11 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
+    public void requireSameRows(FrozenQuery source) {
+        sourceEngine.requireSameRows(source);
+    }
+
+    @Override
     public Fitted fit(FrozenQuery source, EncodingOptions options) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
@@ -146,6 +151,7 @@ public final class ClusterFeeds implements Feeds {
 
     /** The text of each id in a batch, found by drawing that batch again. It runs on a gateway. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
+        requireSameRows(spec.source());
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);
                     SpoolReader reader = new SpoolReader(store, scratch)) {

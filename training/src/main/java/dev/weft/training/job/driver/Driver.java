@@ -291,6 +291,7 @@ final class Driver implements AutoCloseable {
             return new DriverEvent.Converged();
         }
         Model model = resumePoint.recipe().model();
+        jobFeeds.requireSameRows(resumePoint);
         sampleWhilePlanning(resumePoint, model);
         AttemptLayout attemptLayout = layoutController.assign(
                 model, resumePoint.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);

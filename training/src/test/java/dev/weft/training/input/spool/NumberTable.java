@@ -69,6 +69,11 @@ final class NumberTable implements SourceEngine {
     }
 
     @Override
+    public void requireSameRows(FrozenQuery source) {
+        // These rows are the same in every release.
+    }
+
+    @Override
     public List<SourceColumn> columns(FrozenQuery source) {
         return IntStream.range(0, width)
                 .mapToObj(column ->

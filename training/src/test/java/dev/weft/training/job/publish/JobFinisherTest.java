@@ -1,36 +1,38 @@
 package dev.weft.training.job.publish;
 
-import java.util.Map;
-import java.util.List;
-import java.util.Optional;
-import java.time.Instant;
-import java.nio.file.Path;
-import dev.weft.training.job.protocol.RunId;
-import dev.weft.training.job.records.TrainRequest;
-import dev.weft.training.job.records.ModelChanges;
-import dev.weft.training.job.records.Jobs;
-import dev.weft.training.job.records.Job;
-import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.SourceQuery;
-import dev.weft.training.model.ModelDefinition;
-import dev.weft.training.model.Model;
-import dev.weft.training.version.LossHistory;
-import dev.weft.training.version.VersionManifest;
-import dev.weft.training.version.Versions;
-import dev.weft.training.version.Version;
-import dev.weft.store.node.StoreNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
-import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.ClusterNode;
-import org.junit.jupiter.api.io.TempDir;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The end of a job whose model has no holdout, so that nothing else reads its result before it is published. */
 final class JobFinisherTest {
     private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
@@ -48,12 +50,24 @@ final class JobFinisherTest {
         store = StoreNode.start(node, directory);
         finisher = new JobFinisher(node, store, null);
         try (OpenLease open = store.openLease("test")) {
-            manifest = store.writeManifest(open.lease(), CopyPlacement.table(), VersionManifest.of(List.of(), LossHistory.EMPTY).toManifest()).ref();
-            model = new Model("m", "id", Instant.EPOCH, ModelDefinition.of(Map.of("label", "y"), QUERY, Optional.empty()), new Model.Inputs(manifest, 1, 2, 10, 0));
-            node.catalog().update(snapshot -> ModelChanges.create(snapshot, model).build());
+            manifest = store.writeManifest(
+                            open.lease(),
+                            CopyPlacement.table(),
+                            VersionManifest.of(List.of(), LossHistory.EMPTY).toManifest())
+                    .ref();
+            model = new Model(
+                    "m",
+                    "id",
+                    Instant.EPOCH,
+                    ModelDefinition.of(Map.of("label", "y"), QUERY, Optional.empty()),
+                    new Model.Inputs(manifest, 1, 2, 10, 0));
+            node.catalog()
+                    .update(snapshot -> ModelChanges.create(snapshot, model).build());
             var request = new TrainRequest(new TrainRequest.Iterations(1), 0, 0, false, "test", "query", Instant.EPOCH);
             var source = new FrozenQuery(QUERY, "", List.of(), List.of(), 0);
-            node.catalog().update(snapshot -> Jobs.submit(snapshot, Jobs.draft(snapshot, model, request, source)).build());
+            node.catalog()
+                    .update(snapshot -> Jobs.submit(snapshot, Jobs.draft(snapshot, model, request, source))
+                            .build());
             node.catalog().update(snapshot -> Jobs.openNextAttempt(snapshot, job()));
             run = new RunId(job().id(), job().attempt());
             var version = new Version(1, Instant.EPOCH, "bits", 2, 0, Optional.empty(), run.job(), manifest);
@@ -81,7 +95,10 @@ final class JobFinisherTest {
         node.catalog().update(snapshot -> Jobs.askToStop(snapshot, run.job()));
         assertThat(finisher.finish(run, Optional.empty())).isEqualTo(JobFinisher.Outcome.ENDED);
         assertThat(Versions.published(now(), model)).isEmpty();
-        assertThat(job().ending().flatMap(Job.Ending::unpublishedBecause)).get().asString().contains("Version 1 has lost every copy");
+        assertThat(job().ending().flatMap(Job.Ending::unpublishedBecause))
+                .get()
+                .asString()
+                .contains("Version 1 has lost every copy");
     }
 
     @Test

@@ -1,17 +1,19 @@
 package dev.weft.training.scoring.metrics;
 
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
-import java.util.function.LongPredicate;
-import java.util.Random;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.ByteBuffer;
-import dev.weft.training.encoding.RowHashes;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weft.training.encoding.RowHashes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 final class RowSampleTest {
     private static final int ROWS = 400_000;
 
@@ -60,7 +62,9 @@ final class RowSampleTest {
         for (int part = 0; part < parts; part++) {
             RowSample sample = new RowSample();
             for (long row : rows.subList(part * rows.size() / parts, (part + 1) * rows.size() / parts)) {
-                sample.add(RowHashes.combine(0, row), () -> ByteBuffer.allocate(rowBytes).putLong(row).array());
+                sample.add(
+                        RowHashes.combine(0, row),
+                        () -> ByteBuffer.allocate(rowBytes).putLong(row).array());
             }
             whole.add(sample.toBytes());
         }
@@ -69,12 +73,17 @@ final class RowSampleTest {
 
     private static double shareOf(RowSample sample, LongPredicate wanted) {
         List<RowSample.Weighted> rows = sample.rows();
-        return rows.stream().filter(row -> wanted.test(valueOf(row))).mapToDouble(RowSample.Weighted::weight).sum()
+        return rows.stream()
+                        .filter(row -> wanted.test(valueOf(row)))
+                        .mapToDouble(RowSample.Weighted::weight)
+                        .sum()
                 / rows.stream().mapToDouble(RowSample.Weighted::weight).sum();
     }
 
     private static List<String> describe(RowSample sample) {
-        return sample.rows().stream().map(row -> valueOf(row) + " for " + row.weight()).toList();
+        return sample.rows().stream()
+                .map(row -> valueOf(row) + " for " + row.weight())
+                .toList();
     }
 
     private static long valueOf(RowSample.Weighted row) {

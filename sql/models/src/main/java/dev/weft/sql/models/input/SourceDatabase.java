@@ -72,6 +72,10 @@ final class SourceDatabase implements SourceEngine {
             .map(StandardErrorCode::toErrorCode)
             .collect(Collectors.toUnmodifiableSet());
 
+    /** The functions whose last bit depended on the processor, before nodes were started with the portable routines. */
+    private static final Pattern ONCE_OF_THE_PROCESSOR = Pattern.compile(
+            "ln|log|log2|log10|exp|pow|power|cbrt|sin|cos|tan|tanh|geometric_mean|great_circle_distance|\\w+_[cp]df");
+
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
 
@@ -116,6 +120,22 @@ final class SourceDatabase implements SourceEngine {
                 .map(table -> table.getKey() + "@" + table.getValue())
                 .toList();
         return new FrozenQuery(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
+    }
+
+    @Override
+    public void requireSameRows(FrozenQuery source) {
+        if (source.portableMath()) {
+            return;
+        }
+        for (InternalQueries.FunctionUse function : translated(() ->
+                        queries().describe(statement(source, source.query().sql())))
+                .functions()) {
+            if (ONCE_OF_THE_PROCESSOR.matcher(function.name()).matches()) {
+                throw new FeedException(
+                        "An older release began this job, and its %s() gave other last digits, so the job's batches cannot be made again; its versions are kept, and a new TRAIN goes on from them"
+                                .formatted(function.name()));
+            }
+        }
     }
 
     @Override

@@ -78,7 +78,8 @@ record InputConversion(ColumnMetadata given, Type trained) {
         return switch (type) {
             case ArrayType array -> List.of(array.getElementType());
             case MapType map -> List.of(map.getKeyType(), map.getValueType());
-            case RowType row -> row.getFields().stream().map(RowType.Field::getType).toList();
+            case RowType row ->
+                row.getFields().stream().map(RowType.Field::getType).toList();
             default -> List.of();
         };
     }

@@ -72,7 +72,7 @@ public final class ViewBarriers {
                 return plan;
             }
             restricted.add(
-                    context.session().getQueryId(),
+                    context.session(),
                     searchFrom(plan)
                             .whereIsInstanceOfAny(ExplainAnalyzeNode.class)
                             .matches(),

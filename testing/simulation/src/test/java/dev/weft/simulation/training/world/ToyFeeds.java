@@ -59,6 +59,11 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
+    public void requireSameRows(FrozenQuery source) {
+        // These rows are the same in every release.
+    }
+
+    @Override
     public long countRows(FeedSpec spec) {
         throw new UnsupportedOperationException();
     }
