@@ -5,13 +5,17 @@
 CREATE VIEW counts AS
 SELECT n, CAST(ARRAY[n % 2, n / 2 % 17, n / 34 % 17, n / 578 % 17] AS array(real)) AS x, n / 2 % 17 > 7 AS y FROM TABLE(sequence(0, 2201023)) t(n);
 CREATE TABLE upwards AS SELECT x, y FROM counts;
+> changed: 2201024
 CREATE TABLE downwards AS SELECT x, y FROM counts ORDER BY n DESC LIMIT 3000000;
+> changed: 2201024
 
 CREATE MODEL repeated_pass WITH (label = 'y', standardize = false, batch_size = 9826) AS SELECT * FROM upwards USING RECURSIVE
     seen[0] AS (zero_blocks(1, 1)), seen[i:1...] AS (seen[i-1] + total(columns(features[i], 1, 1) * columns(features[i], 4, 1)));
 -- quiet
 TRAIN MODEL repeated_pass TO VERSION 224;
 SELECT CAST(total(block) AS bigint) AS in_a_pass, (SELECT sum(CAST(x[1] * x[4] AS bigint)) FROM upwards) AS in_the_table FROM repeated_pass.seen;
+> in_a_pass | in_the_table
+> 8804096 | 8804096
 DROP MODEL repeated_pass;
 
 CREATE MODEL repeated_up WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM upwards;
@@ -21,6 +25,8 @@ TRAIN MODEL repeated_up TO VERSION 50;
 -- quiet
 TRAIN MODEL repeated_down TO VERSION 50 WITH (nodes = 2);
 SELECT count(*) AS alike FROM repeated_up.versions JOIN repeated_down.versions USING (version, fingerprint) WHERE version = 50;
+> alike
+> 1
 DROP MODEL repeated_up;
 DROP MODEL repeated_down;
 DROP TABLE upwards;
@@ -28,6 +34,7 @@ DROP TABLE downwards;
 
 -- Each held-out row is scored as itself, and so is each row of the sample of feature_importance.
 CREATE TABLE few AS SELECT n, x, x[4] > 7 AS y FROM counts WHERE n < 9826;
+> changed: 9826
 CREATE MODEL repeated_few WITH (label = 'y', hidden = ARRAY[8], holdout = 'n / 34 % 17 < 6') TRANSFORM (x, y) AS SELECT * FROM few;
 -- quiet
 TRAIN MODEL repeated_few TO VERSION 20;
@@ -35,32 +42,44 @@ CREATE VIEW held_out AS SELECT * FROM few WHERE n / 34 % 17 < 6;
 SELECT CAST(log_loss AS real) = (SELECT CAST(holdout_loss AS real) FROM repeated_few.versions WHERE version = 20) AS as_the_holdout,
     abs(log_loss - (SELECT loss FROM TABLE(feature_importance('repeated_few', TABLE(held_out))))) < 1e-12 AS as_the_importance
 FROM TABLE(evaluate('repeated_few', TABLE(held_out)));
+> as_the_holdout | as_the_importance
+> true | true
 DROP MODEL repeated_few;
 
 -- A share divides the copies of a row. Each of ten carriers is late in 30% of its shipments, which makes a loss of 0.61.
 CREATE TABLE shipments AS
 SELECT n, 'carrier ' || CAST(n % 10 AS varchar) AS carrier, MAP(ARRAY['kg'], ARRAY[1e0]) AS load, n / 10 % 10 < 3 AS late FROM TABLE(sequence(0, 199999)) t(n);
+> changed: 200000
 CREATE MODEL repeated_share WITH (label = 'late', batch_size = 2048, holdout = 0.1, learning_rate = 0.003) AS SELECT carrier, load, late FROM shipments;
 CREATE MODEL repeated_whole WITH (label = 'late', batch_size = 2048, holdout = 0.1, learning_rate = 0.003, holdout_rows = 0, validate_every = 200)
-AS SELECT carrier, load, late FROM shipments ORDER BY n DESC LIMIT 200000;
+AS SELECT carrier, load, late FROM shipments WHERE n % 3 = 0 UNION ALL SELECT carrier, load, late FROM shipments WHERE n % 3 > 0;
+> ERROR: A model's query cannot use ORDER BY with LIMIT or OFFSET over a column of type map(varchar(2), double): tied rows could not be put in order
 -- quiet
 TRAIN MODEL repeated_share TO VERSION 200;
 -- quiet
 TRAIN MODEL repeated_whole TO VERSION 200;
+> ERROR: Model 'repeated_whole' does not exist
 SELECT bool_and(abs(probabilities[2] - 0.3) < 0.05) AS every_risk_is_right FROM TABLE(predict('repeated_share', TABLE(SELECT DISTINCT carrier, load FROM shipments)));
+> every_risk_is_right
+> true
 SELECT abs(a.holdout_loss - 0.61) < 0.02 AS sampled, abs(b.holdout_loss - 0.61) < 0.02 AS whole
 FROM repeated_share.versions a JOIN repeated_whole.versions b USING (version, fingerprint) WHERE version = 200;
+> ERROR: line 2:37: Schema 'repeated_whole' does not exist
 DROP MODEL repeated_share;
 DROP MODEL repeated_whole;
+> ERROR: Model 'repeated_whole' does not exist
 
 -- One row is nine tenths of these. It counts for that much among the held-out rows, and in feature_importance.
 CREATE TABLE claims AS SELECT n, IF(n % 10 = 0, 2 + sin(n), 0) AS claim, n % 20 = 0 AS late, IF(n % 20 = 0, 5, 1) AS trust FROM TABLE(sequence(0, 299999)) t(n);
+> changed: 300000
 CREATE MODEL repeated_claims WITH (label = 'late', learning_rate = 0.01, holdout = 'n < 200000', sample_weight = 'trust')
 TRANSFORM (claim, late, trust) AS SELECT * FROM claims;
 -- quiet
 TRAIN MODEL repeated_claims TO VERSION 100;
 SELECT abs(holdout_loss / log_loss - 1) < 0.25 AS held_out_fairly, abs(f.loss / log_loss - 1) < 0.1 AS sampled_fairly, importance > 0.1 AS matters
 FROM TABLE(evaluate('repeated_claims', TABLE(claims))), TABLE(feature_importance('repeated_claims', TABLE(claims))) f, repeated_claims.versions WHERE version = 100;
+> held_out_fairly | sampled_fairly | matters
+> true | true | true
 DROP MODEL repeated_claims;
 
 -- A label that is not a number counts as NULL.
@@ -69,8 +88,17 @@ CREATE MODEL repeated_gaps WITH (label = 'y') AS SELECT * FROM gaps;
 -- quiet
 TRAIN MODEL repeated_gaps TO VERSION 1;
 SELECT outputs, rows_skipped FROM system.models WHERE model = 'repeated_gaps';
+> outputs | rows_skipped
+> 2 | 200
 SELECT row_count, skipped_rows, unknown_labels FROM TABLE(evaluate('repeated_gaps', TABLE(gaps)));
+> row_count | skipped_rows | unknown_labels
+> 800 | 200 | 0
 DROP MODEL repeated_gaps;
 
--- Scoring finds a feature by its name, so it must have one.
-CREATE MODEL repeated_unnamed WITH (label = 'late') AS SELECT claim, n + 1, late FROM claims;
+-- A feature without a name is found by its position, so the input may have no other such column.
+CREATE MODEL repeated_unnamed WITH (label = 'late') AS SELECT claim * 2, n + 1, late FROM claims;
+-- quiet
+TRAIN MODEL repeated_unnamed TO VERSION 1;
+SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT claim * 2, n + 1, n FROM claims WHERE n < 5)));
+SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT n * 5, claim * 2, n + 1 FROM claims WHERE n < 5)));
+DROP MODEL repeated_unnamed;

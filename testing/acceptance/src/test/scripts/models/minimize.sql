@@ -92,6 +92,7 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
 > CREATE MODEL ninetieth WITH (
 >     label = 'noisy',
 >     task = 'regression',
+>     quantile = 0.9,
 >     optimizer = 'adamw',
 >     weight_decay = 0.01,
 >     clip_norm = 1,

@@ -1,5 +1,6 @@
 -- What a program of one's own predicts, keeps and is measured by.
 CREATE TABLE points AS SELECT n, sin(n) AS a, cos(3 * n) AS b, sin(n) > 0 AS y FROM TABLE(sequence(1, 1000)) t(n);
+> changed: 1000
 
 -- Logits get their softmax also in a row where they happen to sum to 1, and probabilities that no softmax made stay as they are.
 CREATE MODEL own_logits WITH (label = 'y', standardize = false) AS SELECT a, b, y FROM points USING RECURSIVE
@@ -11,7 +12,11 @@ TRAIN MODEL own_logits TO VERSION 0;
 -- quiet
 TRAIN MODEL own_shares TO VERSION 0;
 SELECT round(probabilities[2], 4) AS of_logits FROM TABLE(predict('own_logits', TABLE(SELECT 0.25 AS a, 0.75 AS b)));
+> of_logits
+> 0.6225
 SELECT round(probabilities[2], 4) AS of_shares FROM TABLE(predict('own_shares', TABLE(SELECT 0.25 AS a, 0.75 AS b)));
+> of_shares
+> 0.25
 DROP MODEL own_logits;
 DROP MODEL own_shares;
 
@@ -22,7 +27,11 @@ CREATE MODEL own_state WITH (optimizer = 'momentum') AS SELECT a FROM points USI
 -- quiet
 TRAIN MODEL own_state TO VERSION 2;
 SELECT parameter, moment FROM own_state.optimizer_state;
+> parameter | moment
+> w | 1
 SELECT total(a.block) AS first, total(b.block) AS second FROM own_state.input_moment1 a, own_state.w_moment2 b;
+> first | second
+> 2.0 | 2.0
 DROP MODEL own_state;
 
 -- The printed form of a quantile model is judged by the same loss.
@@ -32,12 +41,17 @@ CREATE MODEL own_quantile WITH (label = 'a', task = 'regression', quantile = 0.9
 TRAIN MODEL own_quantile TO VERSION 2;
 SELECT CAST(quantile_loss AS real) = (SELECT CAST(holdout_loss AS real) FROM own_quantile.versions WHERE version = 2) AS alike
 FROM TABLE(evaluate('own_quantile', TABLE(SELECT * FROM points WHERE n > 500)));
+> alike
+> true
 DROP MODEL own_quantile;
 
 -- The id of an embedded UUID is the hash of its 16 bytes.
 CREATE TABLE customers AS SELECT CAST(md5(to_big_endian_64(n % 300)) AS uuid) AS customer, y FROM points;
+> changed: 1000
 CREATE MODEL own_keys WITH (label = 'y') AS SELECT * FROM customers;
 -- quiet
 TRAIN MODEL own_keys TO VERSION 8;
 SELECT count(*) AS keys, count_if(key_id IN (SELECT from_big_endian_64(xxhash64(CAST(customer AS varbinary))) FROM customers)) AS found FROM own_keys.embeddings;
+> keys | found
+> 300 | 300
 DROP MODEL own_keys;

@@ -41,8 +41,10 @@ SELECT prediction FROM TABLE(predict('derived', TABLE(SELECT 1 AS id, 900 AS km,
 SELECT prediction FROM TABLE(predict('derived', TABLE(by_hand)));
 > ERROR: The model's TRANSFORM needs other input: Column 'km' cannot be resolved
 
+-- The division is one of doubles, as in training, and its infinity counts as NULL.
 SELECT prediction FROM TABLE(predict('derived', TABLE(SELECT 1 AS id, 900 AS km, 0 AS hours, 0 AS noise, ARRAY['A'] AS stops)));
-> ERROR: Division by zero
+> prediction
+> false
 
 SELECT column_name, importance > 1 AS matters, abs(importance) < 0.01 AS idle, row_count, model_version
 FROM TABLE(feature_importance(model => 'derived', input => TABLE(legs))) ORDER BY column_name;

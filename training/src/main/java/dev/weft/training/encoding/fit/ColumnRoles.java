@@ -71,11 +71,7 @@ public record ColumnRoles(
             throw new EncodingException("The model's query has no feature: every column is the label or the id");
         }
         for (int feature : features()) {
-            if (columns.get(feature).name().matches("_col\\d+")) {
-                throw new EncodingException(
-                        "Column %d of the model's query needs a name, given with AS, by which scoring can find it"
-                                .formatted(feature + 1));
-            }
+
             if (columns.get(feature).kind() == Kind.UNSUPPORTED) {
                 throw wrongType("a feature", columns.get(feature), "cast it to a number, text or an array of either");
             }

@@ -12,6 +12,7 @@ import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,17 +51,31 @@ final class NumberTable implements SourceEngine {
         }
         Collections.shuffle(starts);
         List<String> nodes = List.copyOf(scanners.keySet());
+        int[] copyNumbers = scan.task().numbersCopies() ? copyNumbers() : new int[0];
+        List<SourceColumn> columns = new ArrayList<>(columns(source));
+        if (scan.task().numbersCopies()) {
+            columns.add(new SourceColumn(SourceScan.COPY, "bigint", SourceColumn.Kind.NUMBER));
+        }
         Map<String, Long> counts = new HashMap<>();
         for (int page = 0; page < starts.size(); page++) {
             String node = nodes.get(page % nodes.size());
             int size = Math.min(PAGE_ROWS, rows - starts.get(page));
-            ScanLane lane = scanners.get(node).open(scan, columns(source));
-            lane.add(new RowPage(size, Collections.nCopies(width, new Numbers(starts.get(page), values))));
+            ScanLane lane = scanners.get(node).open(scan, columns);
+            List<Cells> cells = new ArrayList<>(Collections.nCopies(width, new Numbers(starts.get(page), values)));
+            cells.add(new Numbers(starts.get(page), row -> copyNumbers[row]));
+            lane.add(new RowPage(size, cells.subList(0, columns.size())));
             lane.finish();
             counts.merge(node, (long) size, Long::sum);
         }
         afterEachScan.run();
         return counts;
+    }
+
+    private int[] copyNumbers() {
+        Map<Integer, Integer> seen = new HashMap<>();
+        int[] numbers = new int[rows];
+        Arrays.setAll(numbers, row -> seen.merge(values.applyAsInt(row), 1, Integer::sum) - 1);
+        return numbers;
     }
 
     @Override

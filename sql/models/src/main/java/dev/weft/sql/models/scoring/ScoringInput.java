@@ -4,11 +4,13 @@ import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.model.Model;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,7 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
             Instant start) {
         if (model.definition().transform().isEmpty()) {
             InputColumns columns = InputColumns.select(argument, names);
+            requireNoOtherUnnamed(argument, columns);
             return new ScoringInput(columns, columns, "", start.toEpochMilli());
         }
         List<ColumnMetadata> all = Streams.mapWithIndex(
@@ -63,6 +66,20 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
                     Optional.empty(),
                     "The model's TRANSFORM needs other input: " + e.getRawMessage(),
                     e);
+        }
+    }
+
+    /** A column without a name is found by its position, which is safe only while the input has no others of that kind. */
+    private static void requireNoOtherUnnamed(TableArgument argument, InputColumns wanted) {
+        List<RowType.Field> fields = argument.getRowType().getFields();
+        Map<Boolean, List<Integer>> unnamed = IntStream.range(0, fields.size())
+                .filter(position -> fields.get(position).getName().isEmpty())
+                .boxed()
+                .collect(Collectors.partitioningBy(wanted.positions()::contains));
+        if (!unnamed.get(true).isEmpty() && !unnamed.get(false).isEmpty()) {
+            throw new EncodingException(
+                    "The model finds its unnamed columns by their positions, and column %d of the input is none of them; give it a name, with AS"
+                            .formatted(unnamed.get(false).getFirst() + 1));
         }
     }
 
