@@ -53,21 +53,19 @@ SELECT n, 'carrier ' || CAST(n % 10 AS varchar) AS carrier, MAP(ARRAY['kg'], ARR
 CREATE MODEL repeated_share WITH (label = 'late', batch_size = 2048, holdout = 0.1, learning_rate = 0.003) AS SELECT carrier, load, late FROM shipments;
 CREATE MODEL repeated_whole WITH (label = 'late', batch_size = 2048, holdout = 0.1, learning_rate = 0.003, holdout_rows = 0, validate_every = 200)
 AS SELECT carrier, load, late FROM shipments WHERE n % 3 = 0 UNION ALL SELECT carrier, load, late FROM shipments WHERE n % 3 > 0;
-> ERROR: A model's query cannot use ORDER BY with LIMIT or OFFSET over a column of type map(varchar(2), double): tied rows could not be put in order
 -- quiet
 TRAIN MODEL repeated_share TO VERSION 200;
 -- quiet
 TRAIN MODEL repeated_whole TO VERSION 200;
-> ERROR: Model 'repeated_whole' does not exist
 SELECT bool_and(abs(probabilities[2] - 0.3) < 0.05) AS every_risk_is_right FROM TABLE(predict('repeated_share', TABLE(SELECT DISTINCT carrier, load FROM shipments)));
 > every_risk_is_right
 > true
 SELECT abs(a.holdout_loss - 0.61) < 0.02 AS sampled, abs(b.holdout_loss - 0.61) < 0.02 AS whole
 FROM repeated_share.versions a JOIN repeated_whole.versions b USING (version, fingerprint) WHERE version = 200;
-> ERROR: line 2:37: Schema 'repeated_whole' does not exist
+> sampled | whole
+> true | true
 DROP MODEL repeated_share;
 DROP MODEL repeated_whole;
-> ERROR: Model 'repeated_whole' does not exist
 
 -- One row is nine tenths of these. It counts for that much among the held-out rows, and in feature_importance.
 CREATE TABLE claims AS SELECT n, IF(n % 10 = 0, 2 + sin(n), 0) AS claim, n % 20 = 0 AS late, IF(n % 20 = 0, 5, 1) AS trust FROM TABLE(sequence(0, 299999)) t(n);
@@ -100,5 +98,8 @@ CREATE MODEL repeated_unnamed WITH (label = 'late') AS SELECT claim * 2, n + 1, 
 -- quiet
 TRAIN MODEL repeated_unnamed TO VERSION 1;
 SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT claim * 2, n + 1, n FROM claims WHERE n < 5)));
+> scored
+> 5
 SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT n * 5, claim * 2, n + 1 FROM claims WHERE n < 5)));
+> ERROR: The model finds its unnamed columns by their positions, and column 3 of the input is none of them; give it a name, with AS
 DROP MODEL repeated_unnamed;

@@ -55,3 +55,11 @@ SELECT count(*) AS keys, count_if(key_id IN (SELECT from_big_endian_64(xxhash64(
 > keys | found
 > 300 | 300
 DROP MODEL own_keys;
+
+-- State that is infinite for one iteration fails the job, wherever its commits fall.
+CREATE MODEL own_overflow AS SELECT n FROM points USING RECURSIVE
+    w[0] AS (zero_blocks(1, 1)), w[i:1...] AS (exp(constant_blocks(1, 1, if(i = 3, 100, 0))) + step(w[i-1]));
+TRAIN MODEL own_overflow TO VERSION 4 WITH (commit_every = 4);
+> ERROR: x
+SELECT max(version) AS latest FROM own_overflow.versions;
+DROP MODEL own_overflow;

@@ -21,6 +21,14 @@ public interface RunCallbacks {
         return step.get();
     }
 
+    /**
+     * Whether the state of every iteration is to be looked at, and not only what is saved. If some of it is NaN or infinite,
+     * this node reports a loss of NaN for that iteration.
+     */
+    default boolean watchesState() {
+        return false;
+    }
+
     /** Reads a part of the version that the run starts from. */
     void readState(Slot slot, Rect rect, Matrix into);
 

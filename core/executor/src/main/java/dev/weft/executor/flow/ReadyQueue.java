@@ -294,8 +294,13 @@ public final class ReadyQueue {
         });
     }
 
+    /** Sets an iteration's loss, unless it is NaN already. */
     public void setLoss(long iteration, double loss) {
-        locked(() -> iteration(iteration).loss = OptionalDouble.of(loss));
+        locked(() -> {
+            if (!Double.isNaN(iteration(iteration).loss.orElse(0))) {
+                iteration(iteration).loss = OptionalDouble.of(loss);
+            }
+        });
     }
 
     public void saved(long version) {

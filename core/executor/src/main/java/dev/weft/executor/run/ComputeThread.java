@@ -188,11 +188,15 @@ final class ComputeThread {
             case Work.Export _ ->
                 readyQueue.fill(
                         readyOperation.cell(), frameExecution.held(first).share());
-            case Work.Keep(var slot) ->
+            case Work.Keep(var slot) -> {
+                if (runCallbacks.watchesState() && !Folds.allFinite(read(frameExecution, first))) {
+                    readyQueue.setLoss(readyOperation.iteration(), Double.NaN);
+                }
                 readyQueue.offerTile(
                         readyOperation.iteration(),
                         new ReadyQueue.Kept(
                                 slot, first.rect(), frameExecution.held(first).share()));
+            }
             case Work.ReportLoss _ ->
                 readyQueue.setLoss(
                         readyOperation.iteration(), read(frameExecution, first).get(0, 0));

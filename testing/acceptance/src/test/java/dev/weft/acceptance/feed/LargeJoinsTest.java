@@ -37,7 +37,7 @@ final class LargeJoinsTest {
             // The only whole number that the join can be sliced by has no name here.
             sql.execute("""
                     CREATE MODEL unnamed WITH (label = 'label', hidden = ARRAY[4])
-                    AS SELECT (id + 0), length(a.note || b.note) AS letters, id % 3 = 0 AS label FROM notes a JOIN notes b USING (id)""");
+                    AS SELECT CAST(id AS bigint), length(a.note || b.note) AS letters, id % 3 = 0 AS label FROM notes a JOIN notes b USING (id)""");
         }
     }
 

@@ -151,6 +151,12 @@ final class Agent implements RunCallbacks, AutoCloseable {
         saver.save(version, leases.remove(version.number()));
     }
 
+    /** What is not finite in the standard network stays so, and is found when it is saved. Other programs may get over it. */
+    @Override
+    public boolean watchesState() {
+        return assignment.model().options().network().isEmpty();
+    }
+
     @Override
     public void finished(long iteration, OptionalDouble loss) {
         reporter.finished(iteration, loss, iteration >= permitted);

@@ -1,0 +1,15 @@
+# Cancelling one `predict` failed other users' queries on that version
+
+- **Area:** models
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** J6, which holds now
+- **Test:** `ScorersTest`
+
+**How it showed.** The second user got "The planning was interrupted".
+
+**Cause.** The scorer was loaded by the cache on the first caller's thread, and all who waited got its exception.
+
+**Fix.** `SharedLoading`, which bound programs use too, lets the next in line load it. A job's held-out checks use the same path. The test was not run without the fix.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A model's query ran in UTC and American English, whatever its author's zone and language
+
+- **Area:** models
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** F2, which holds now
+- **Test:** `SourceSettingsTest.aSourceAndItsTransformKeepTheZoneAndLanguageOfTheirAuthor`
+
+**How it showed.** A client in Tokyo trained on a view, scored the same view, and got an accuracy of 0.25 in place of 1.
+
+**Cause.** Internal queries and compiled expressions had fixed settings.
+
+**Fix.** `SourceQuery` records the zone and the language, and one `QuerySettings` serves the source, the holdout's condition and `TRANSFORM` in scoring, with `current_user` and `current_schema`. The input of `predict` is the scoring client's own query, so a client in another zone than the author's still computes that input in its own; only `TRANSFORM` is the same for everybody.
+
+**Cost.** `SourceQuery` gains `timeZone` and `language`, whose absence means UTC and en-US. `TRANSFORM` of a new model is in its author's zone, and no longer in UTC.

@@ -1,0 +1,15 @@
+# A job published a version that nobody could read
+
+- **Area:** models
+- **Class:** CRASH
+- **State:** fixed
+- **Reproduction:** C14, which holds now
+- **Test:** `JobFinisherTest`, `LostDisksTest.aLostBestVersionIsNamedAndNothingIsPublishedInItsPlace`
+
+**How it showed.** Both holders of a checkpoint went down, the job's interval ended, and scoring with `published` failed from then on.
+
+**Cause.** Only a model with a holdout had its result probed.
+
+**Fix.** Every job's result is probed. A lost one is computed again or withheld. One that is out of reach is waited for, as long as a holdout's verdict would be, and then withheld. `ALTER MODEL PUBLISH` probes too.
+
+**Cost.** One round of questions to the holders at the end of each job. A timed job whose result is out of reach ends up to ten minutes late.
