@@ -60,6 +60,8 @@ DROP MODEL own_keys;
 CREATE MODEL own_overflow AS SELECT n FROM points USING RECURSIVE
     w[0] AS (zero_blocks(1, 1)), w[i:1...] AS (exp(constant_blocks(1, 1, if(i = 3, 100, 0))) + step(w[i-1]));
 TRAIN MODEL own_overflow TO VERSION 4 WITH (commit_every = 4);
-> ERROR: x
+> ERROR: Training diverged: the loss or a weight is NaN or infinite at iteration 3. Model 'own_overflow' stays at version 0
 SELECT max(version) AS latest FROM own_overflow.versions;
+> latest
+> 0
 DROP MODEL own_overflow;

@@ -12,9 +12,7 @@ import com.google.common.collect.MapMaker;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.tables.access.Permissions;
-import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.web.QueryErrors;
-import io.trino.Session;
 import io.trino.client.QueryError;
 import io.trino.client.QueryResults;
 import io.trino.client.StatementStats;
@@ -67,13 +65,13 @@ public final class RestrictedQueries implements ContainerResponseFilter {
         this.known = known;
     }
 
+    /** Whether a statement of this id has been sent, as opposed to only being planned. */
+    public boolean isDispatched(QueryId id) {
+        return find(id).isPresent();
+    }
+
     /** Called when a statement's plan turns out to hold such a view. */
-    public void add(Session session, boolean explainsAnalysis, boolean viewCanFail) {
-        QueryId id = session.getQueryId();
-        if (QueryOrigin.isSystem(session) && find(id).isEmpty()) {
-            // The system is estimating a model's source, and shows the figures to nobody.
-            return;
-        }
+    public void add(QueryId id, boolean explainsAnalysis, boolean viewCanFail) {
         // EXPLAIN and SHOW STATS make their plans before the query reaches the state PLANNING, which tells them from a
         // query that runs.
         Optional<DispatchQuery> query = find(id).filter(found -> found.getState() == QueryState.PLANNING);

@@ -71,12 +71,16 @@ public final class ViewBarriers {
                 }
                 return plan;
             }
-            restricted.add(
-                    context.session(),
-                    searchFrom(plan)
-                            .whereIsInstanceOfAny(ExplainAnalyzeNode.class)
-                            .matches(),
-                    barriers.stream().anyMatch(ViewBarriers::canFail));
+            // The system estimates a model's source without running it, and shows the figures to nobody.
+            if (!QueryOrigin.isSystem(context.session())
+                    || restricted.isDispatched(context.session().getQueryId())) {
+                restricted.add(
+                        context.session().getQueryId(),
+                        searchFrom(plan)
+                                .whereIsInstanceOfAny(ExplainAnalyzeNode.class)
+                                .matches(),
+                        barriers.stream().anyMatch(ViewBarriers::canFail));
+            }
             for (PlanOptimizer optimizer : optimizers) {
                 plan = bottomUp(optimizer.optimize(plan, context), BarrierNode::restore);
                 plan = bottomUp(plan, node -> cross(node, context));
