@@ -8,6 +8,7 @@ import io.trino.FeaturesConfig;
 import io.trino.memory.context.LocalMemoryContext;
 import io.trino.operator.SpillContext;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.BlockEncodingSerde;
 import io.trino.spi.type.Type;
 import io.trino.spiller.FileSingleStreamSpillerFactory;
 import io.trino.spiller.LocalSpillManager;
@@ -24,9 +25,13 @@ final class BoundedSpills implements SingleStreamSpillerFactory {
     private final LongSupplier spilledOnNode;
 
     @Inject
-    BoundedSpills(FileSingleStreamSpillerFactory files, FeaturesConfig config, LocalSpillManager spills) {
+    BoundedSpills(
+            FileSingleStreamSpillerFactory files,
+            BlockEncodingSerde blocks,
+            FeaturesConfig config,
+            LocalSpillManager spills) {
         this(
-                files,
+                CheckedSpiller.around(files, blocks),
                 DiskReserve.under(config.getSpillerSpillPaths().getFirst()),
                 spills.getSpillSpaceTracker()::getCurrentBytes);
     }

@@ -3,14 +3,19 @@ package dev.weft.acceptance.models;
 import static dev.weft.acceptance.models.Models.awaitJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,26 @@ final class StuckWorkTest {
 
         assertThat(errorOfAJob("bereft")).contains("is lost");
         assertThat(reasonForSkipping("bereft", "FOR 1 EPOCH")).contains("is lost");
+    }
+
+    @Test
+    void aLostEncodingFailsAJob() throws IOException {
+        Set<Path> before = storedFiles();
+        create("unencoded", "", "SELECT * FROM examples");
+        for (Path file : Sets.difference(storedFiles(), before)) {
+            Files.deleteIfExists(file);
+        }
+        assertThat(errorOfAJob("unencoded")).contains("is lost");
+    }
+
+    private static Set<Path> storedFiles() throws IOException {
+        Set<Path> files = new HashSet<>();
+        for (LocalNode node : cluster.nodes()) {
+            try (Stream<Path> listed = Files.list(node.dir().resolve("store"))) {
+                listed.filter(Files::isRegularFile).forEach(files::add);
+            }
+        }
+        return files;
     }
 
     @Test
@@ -104,6 +129,7 @@ final class StuckWorkTest {
                 "the other schedule has run",
                 () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'light'") > 0);
         sql.execute("ALTER MODEL light DROP SCHEDULE");
+        awaitEnd("light");
         sql.execute("ALTER MODEL heavy DROP SCHEDULE");
         awaitNoScan();
     }
@@ -127,6 +153,7 @@ final class StuckWorkTest {
                 "the other schedule has run",
                 () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE model = 'shallow'") > 0);
         sql.execute("ALTER MODEL shallow DROP SCHEDULE");
+        awaitEnd("shallow");
     }
 
     private static void create(String model, String options, String source) {

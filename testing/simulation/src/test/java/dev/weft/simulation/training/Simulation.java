@@ -43,6 +43,7 @@ final class Simulation {
         world.run(() -> {
             startCluster();
             clients.start();
+            new StallWatch(world).start();
             new Saboteur(world, referee).strikeFor(Duration.ofSeconds(45));
             clients.stop();
             world.log("all faults have ended");

@@ -19,7 +19,8 @@ final class TrainingSimulationTest {
 
     @Test
     void keepsThePromisesUnderFaultsAndThenFinishes() {
-        runSchedules(false, "committed version", "collected copy", "read", "finished job", "stopped job");
+        runSchedules(
+                false, "committed version", "collected copy", "read", "finished job", "stopped job", "explained stall");
     }
 
     @Test

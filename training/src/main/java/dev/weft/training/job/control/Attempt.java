@@ -100,6 +100,10 @@ final class Attempt {
     private OptionalLong divergedAt = OptionalLong.empty();
     private OptionalLong committingSince = OptionalLong.empty();
     private OptionalDouble lastLoss = OptionalDouble.empty();
+    /** The losses up to this iteration have been handed to the driver, with a commit or without. */
+    private long lossesHandedOver;
+
+    private boolean writingLosses;
     private long progressAt;
     private long forgivenAt = Long.MIN_VALUE;
 
@@ -130,6 +134,7 @@ final class Attempt {
             grantPolicy.commitEarly();
         }
         this.progressAt = now;
+        this.lossesHandedOver = Math.max(0, openedAttempt.from());
         openedAttempt.workers().forEach(worker -> nodes.put(worker.id(), new Node(worker, openedAttempt.from(), now)));
     }
 
@@ -146,6 +151,7 @@ final class Attempt {
             case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
+            case DriverEvent.LossesWritten _ -> writingLosses = false;
             case DriverEvent.Committed(var _, var version) -> {
                 long saving = saved.remove(version).values().stream()
                         .mapToLong(Saved::millis)
@@ -153,7 +159,6 @@ final class Attempt {
                         .orElse(0);
                 grantPolicy.committed(version, saving + now - committingSince.orElseThrow(), now);
                 committingSince = OptionalLong.empty();
-                losses.headMap(version, true).clear();
                 progressAt = now;
                 commands.add(new DriverCommand.ReleaseSpools(version + 1));
             }
@@ -164,7 +169,7 @@ final class Attempt {
         Node node = nodes.get(report.node());
         node.heard(now);
         for (IterationLoss loss : report.losses()) {
-            if (loss.iteration() > grantPolicy.committed()) {
+            if (loss.iteration() > lossesHandedOver) {
                 losses.put(loss.iteration(), loss);
                 lastLoss = OptionalDouble.of(loss.value());
             }
@@ -272,7 +277,7 @@ final class Attempt {
         if (failure.isPresent()) {
             return;
         }
-        commit(now).ifPresent(commands::add);
+        commit(now).or(() -> writeLosses(now)).ifPresent(commands::add);
         if (divergedAt.isPresent()) {
             return;
         }
@@ -302,7 +307,7 @@ final class Attempt {
      */
     private Optional<DriverCommand> commit(long now) {
         OptionalLong next = nextToCommit();
-        if (committingSince.isPresent() || next.isEmpty()) {
+        if (committingSince.isPresent() || writingLosses || next.isEmpty()) {
             return Optional.empty();
         }
         long version = next.getAsLong();
@@ -311,12 +316,8 @@ final class Attempt {
                 || saved.get(version).size() < nodes.size()) {
             return Optional.empty();
         }
-        List<IterationLoss> history = List.copyOf(losses.headMap(version, true).values());
-        if (openedAttempt.computesLoss() && history.size() != version - Math.max(0, grantPolicy.committed())) {
-            fail(
-                    NodeFailure.of(
-                            Kind.UNEXPECTED, "The loss of an iteration up to %d was never reported".formatted(version)),
-                    now);
+        Optional<List<IterationLoss>> history = takeLosses(version, now);
+        if (history.isEmpty()) {
             return Optional.empty();
         }
         committingSince = OptionalLong.of(now);
@@ -327,7 +328,36 @@ final class Attempt {
                 saved.get(version).values().stream()
                         .flatMap(share -> share.part().stream())
                         .toList(),
-                history));
+                history.get()));
+    }
+
+    /** A lost version is computed again without a commit on the way, however far that is, so its losses leave in pieces. */
+    private Optional<DriverCommand> writeLosses(long now) {
+        long upTo = lossesHandedOver + GrantPolicy.UNSAVED_ITERATIONS_MAX;
+        boolean due = isRestoring()
+                && grantPolicy.committed() >= 0
+                && upTo <= grantPolicy.finished()
+                && upTo < goal.version();
+        if (!due || writingLosses || committingSince.isPresent()) {
+            return Optional.empty();
+        }
+        writingLosses = true;
+        return takeLosses(upTo, now).map(taken -> new DriverCommand.WriteLosses(number(), taken));
+    }
+
+    /** Gives up the losses up to an iteration that all nodes have finished. If one is missing, the attempt fails. */
+    private Optional<List<IterationLoss>> takeLosses(long upTo, long now) {
+        List<IterationLoss> taken = List.copyOf(losses.headMap(upTo, true).values());
+        if (openedAttempt.computesLoss() && taken.size() != upTo - lossesHandedOver) {
+            fail(
+                    NodeFailure.of(
+                            Kind.UNEXPECTED, "The loss of an iteration up to %d was never reported".formatted(upTo)),
+                    now);
+            return Optional.empty();
+        }
+        losses.headMap(upTo, true).clear();
+        lossesHandedOver = upTo;
+        return Optional.of(taken);
     }
 
     private OptionalLong nextToCommit() {

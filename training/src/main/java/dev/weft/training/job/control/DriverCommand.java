@@ -35,6 +35,12 @@ public sealed interface DriverCommand {
     record Commit(long attempt, long parent, long version, List<VersionPart> parts, List<IterationLoss> losses)
             implements DriverCommand {}
 
+    /**
+     * Write the next losses of a lost version that is being computed again, which may be too many to hold until its
+     * commit. The answer is {@code LossesWritten} or {@code NotCommitted}.
+     */
+    record WriteLosses(long attempt, List<IterationLoss> losses) implements DriverCommand {}
+
     /** Ask the planner whether these workers would be better used, and send {@code LayoutOutdated} if so. */
     record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
 

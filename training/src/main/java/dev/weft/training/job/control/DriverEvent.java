@@ -75,6 +75,8 @@ public sealed interface DriverEvent {
 
     record NotFed(long attempt, String reason) implements InAttempt {}
 
+    record LossesWritten(long attempt) implements InAttempt {}
+
     record Committed(long attempt, long version) implements InAttempt {}
 
     /** The commit was refused, or its outcome is unknown. */

@@ -41,7 +41,7 @@ public final class GrantPolicy {
     private static final int UNCOMMITTED_MIN = 2;
 
     /** The driver holds the loss of every iteration until that is committed, so no {@code commit_every} puts it off for longer. */
-    private static final long UNSAVED_ITERATIONS_MAX = 100_000;
+    static final long UNSAVED_ITERATIONS_MAX = 100_000;
 
     private static final int UNCOMMITTED_MAX = 8;
     private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;

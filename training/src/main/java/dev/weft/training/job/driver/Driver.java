@@ -196,6 +196,11 @@ final class Driver implements AutoCloseable {
                         group,
                         () -> commit(current, commit),
                         failure -> new DriverEvent.NotCommitted(commit.attempt(), reasonOf(failure)));
+            case DriverCommand.WriteLosses write ->
+                ask(
+                        group,
+                        () -> writeLosses(current, write),
+                        failure -> new DriverEvent.NotCommitted(write.attempt(), reasonOf(failure)));
             case DriverCommand.ReleaseSpools(long before) ->
                 group.start(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
             case DriverCommand.DiscardSpools(var spools) ->
@@ -308,9 +313,11 @@ final class Driver implements AutoCloseable {
         VersionLeases leases = new VersionLeases(store, cluster.clock(), "TRAIN MODEL " + model.name());
         GrantSender grantSender =
                 new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, attemptLayout, from));
+        attempt = run.attempt();
+        resumePoint.restoring().ifPresent(lost -> leases.reserve(lost.number()));
         synchronized (this) {
-            attempt = run.attempt();
             if (group.isCancelled()) {
+                leases.close();
                 throw new CancellationException("The job is ending");
             }
             running = new RunningAttempt(run, resumePoint, attemptLayout, leases, grantSender, committer);
@@ -380,6 +387,12 @@ final class Driver implements AutoCloseable {
             return new DriverEvent.Converged();
         }
         return new DriverEvent.Committed(commit.attempt(), commit.version());
+    }
+
+    private DriverEvent writeLosses(RunningAttempt current, DriverCommand.WriteLosses write) {
+        long version = current.resumePoint.restoring().orElseThrow().number();
+        current.committer.write(write.losses(), current.leases.of(version));
+        return new DriverEvent.LossesWritten(write.attempt());
     }
 
     private void reconsider(RunningAttempt current, DriverCommand.Reconsider reconsider) {

@@ -147,6 +147,12 @@ final class VersionCommitter {
         }
     }
 
+    /** Adds losses to the history of the version that is being computed again, under that version's lease. */
+    void write(List<IterationLoss> losses, Lease lease) {
+        smoothedLoss = IterationLoss.smoothed(smoothedLoss, losses);
+        history = history.append(losses, store, lease, SMALL_FILES);
+    }
+
     private Transaction replaceLost(Snapshot snapshot, Version recomputed, Lease lease) {
         try {
             return Jobs.replaceLost(snapshot, run, recomputed, lease);

@@ -27,6 +27,7 @@ final class VersionLeases implements AutoCloseable {
     private final List<OpenLease> open = new ArrayList<>();
     private Deadline sharedUntil;
     private long covered = -1;
+    private long reserved = -1;
     private boolean closed;
 
     VersionLeases(Store store, Clock clock, String purpose) {
@@ -41,7 +42,7 @@ final class VersionLeases implements AutoCloseable {
      */
     Map<Long, Lease> cover(List<Long> versions) {
         for (long version : versions) {
-            if (version > covered) {
+            if (version > covered && version != reserved) {
                 boolean share = sharedUntil != null && !sharedUntil.passed();
                 assign(version, share ? null : store.openLease(purpose));
                 sharedUntil = share ? sharedUntil : Deadline.after(SHARED_FOR, clock);
@@ -53,6 +54,12 @@ final class VersionLeases implements AutoCloseable {
                     .collect(Collectors.toMap(
                             Map.Entry::getKey, entry -> entry.getValue().lease()));
         }
+    }
+
+    /** Gives a version a lease long before it is saved. That must happen before any call of {@link #cover}. */
+    void reserve(long version) {
+        assign(version, store.openLease(purpose));
+        reserved = version;
     }
 
     private synchronized void assign(long version, OpenLease fresh) {

@@ -193,6 +193,17 @@ final class JobEndingTest {
         assertThat(world.versions()).containsExactly(0L, 100_000L, 200_000L, 250_000L);
     }
 
+    /** {@link World} checks that the pieces and the commit together hold each iteration's loss once. */
+    @Test
+    void norDoesItWhileALostVersionIsComputedAgain() {
+        World world = new World(1, new JobGoal(NONE, NONE, 0));
+        world.iterationMillis = 1;
+        world.restoring = OptionalLong.of(250_000);
+        world.runUntil(() -> world.committed() == 250_000);
+        assertThat(world.versions()).containsExactly(0L, 250_000L);
+        assertThat(world.writtenLosses).hasSize(200_000);
+    }
+
     private static Function<DriverCommand, Optional<DriverEvent>> failing(
             Class<?> kind, Function<DriverEvent, DriverEvent> as) {
         return command ->

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Plays the cluster for a {@link JobStateMachine}, on a clock of its own, and checks each command as it obeys it. */
 final class World {
@@ -35,6 +36,7 @@ final class World {
     /** The nodes that the planner has no use for. */
     final Set<NodeProcessId> spares = new HashSet<>();
 
+    final List<IterationLoss> writtenLosses = new ArrayList<>();
     final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
@@ -145,6 +147,10 @@ final class World {
                         () -> tell(new DriverEvent.Fed(
                                 sample.attempt(), new Spool(sample.from(), sample.from() + spoolIterations, null))));
             case DriverCommand.Commit commit -> after(commitMillis, () -> commit(commit));
+            case DriverCommand.WriteLosses(long number, var losses) -> {
+                writtenLosses.addAll(losses);
+                after(commitMillis, () -> tell(new DriverEvent.LossesWritten(number)));
+            }
             case DriverCommand.Reconsider(long number, var trusted) -> reconsider(number, trusted);
             case DriverCommand.Close _ -> crew = List.of();
             case DriverCommand.End ending -> end = Optional.of(ending);
@@ -223,7 +229,9 @@ final class World {
             return;
         }
         assertThat(commit.parent()).isEqualTo(committed());
-        assertThat(commit.losses().stream().map(IterationLoss::iteration).toList())
+        assertThat(Stream.concat(writtenLosses.stream(), commit.losses().stream())
+                        .map(IterationLoss::iteration)
+                        .toList())
                 .as("each iteration once")
                 .isEqualTo(LongStream.rangeClosed(Math.max(0, commit.parent()) + 1, commit.version())
                         .boxed()
