@@ -1,22 +1,44 @@
 package dev.weft.sql.tables.connector.read;
 
+import com.google.common.collect.Maps;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.store.FileRef;
 import io.trino.spi.HostAddress;
 import io.trino.spi.SplitWeight;
 import io.trino.spi.connector.ConnectorSplit;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The row groups that start in a range of a file. It runs on one of its holders if any is up, and anywhere otherwise.
  *
  * @param work about how many bytes the scan reads from it
+ * @param rowBytes the average size in memory of one of the file's rows, for each field that is wide
  */
-public record FileSplit(FileRef file, long start, long length, long work, List<HostAddress> holders)
+public record FileSplit(FileRef file, long start, long length, long work, Map<String, Long> rowBytes, List<HostAddress> holders)
         implements ConnectorSplit {
     static final long WORK_MAX = 16 << 20;
 
+    /** A field whose values take less than this on average is not wide. */
+    private static final long WIDE_BYTES = 64;
+
+    static Map<String, Long> rowBytesOf(ManifestEntry file) {
+        long rows = Math.max(1, file.tree().rows());
+        return Map.copyOf(Maps.filterValues(
+                Maps.transformValues(file.columns(), column -> column.bytes() / rows), bytes -> bytes >= WIDE_BYTES));
+    }
+
+    /** The average size of some columns of a row, vectors aside. */
+    long rowBytes(List<FileColumn> columns) {
+        return columns.stream()
+                .filter(column -> !column.isVector())
+                .mapToLong(column -> rowBytes.getOrDefault(column.field(), 0L))
+                .sum();
+    }
+
     FileSplit on(HostAddress node) {
-        return new FileSplit(file, start, length, work, List.of(node));
+        return new FileSplit(file, start, length, work, rowBytes, List.of(node));
     }
 
     @Override

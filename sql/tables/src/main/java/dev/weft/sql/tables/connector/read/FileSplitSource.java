@@ -12,6 +12,7 @@ import io.trino.spi.connector.DynamicFilterSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,8 +91,9 @@ final class FileSplitSource implements ConnectorSplitSource {
         long pieces = Math.max(1, Math.ceilDiv(work, FileSplit.WORK_MAX));
         long length = Math.ceilDiv(file.size(), pieces);
         List<HostAddress> hosts = holders.apply(file);
+        Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);
         for (long start = 0; start < file.size(); start += length) {
-            ready.add(new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, hosts));
+            ready.add(new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, rowBytes, hosts));
         }
     }
 }

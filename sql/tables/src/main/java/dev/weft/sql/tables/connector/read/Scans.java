@@ -13,6 +13,7 @@ import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.HandleResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
+import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
@@ -125,12 +126,14 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
             return new EmptyPageSource();
         }
         if (split instanceof FileSplit range) {
+            List<FileColumn> inFile = columns.stream().map(WeftColumn::inFile).toList();
             DataFileReader rows = new DataFileReader(
                     bytes,
                     range.file(),
                     range.start(),
                     range.length(),
-                    columns.stream().map(WeftColumn::inFile).toList(),
+                    inFile,
+                    range.rowBytes(inFile),
                     predicate,
                     memory);
             return KeySearch.over(rows, columns.stream().map(WeftColumn::field).toList(), predicate);

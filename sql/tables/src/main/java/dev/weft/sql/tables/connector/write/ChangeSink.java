@@ -84,7 +84,7 @@ final class ChangeSink implements ConnectorMergeSink {
         List<FileColumn> columns =
                 write.columns().stream().map(WeftColumn::inFile).toList();
         try (var reader = new DataFileReader(
-                store::read, file, 0, file.size(), columns, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
+                store::read, file, 0, file.size(), columns, 0, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
             int rowsBefore = 0;
             for (SourcePage page = reader.getNextSourcePage(); page != null; page = reader.getNextSourcePage()) {
                 int first = rowsBefore;

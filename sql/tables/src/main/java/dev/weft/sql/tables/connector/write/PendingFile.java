@@ -9,7 +9,6 @@ import io.airlift.stats.cardinality.HyperLogLog;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.Block;
-import io.trino.spi.block.BlockBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,9 @@ import java.util.Map;
  */
 final class PendingFile implements AutoCloseable {
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** A larger page goes in batches. It may repeat one large value for all its rows, which a join holds only once. */
+    private static final int WHOLE_PAGE_BYTES_MAX = 16 << 20;
 
     private final List<WeftColumn> columns;
     private final int bucket;
@@ -45,22 +47,29 @@ final class PendingFile implements AutoCloseable {
     }
 
     void add(Page page, int[] positions, int count) {
-        if (count == page.getPositionCount() && batch.isEmpty() && writer != null) {
+        if (count == page.getPositionCount()
+                && batch.isEmpty()
+                && writer != null
+                && page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX) {
             write(page);
         } else {
-            batch.declarePositions(count);
-            for (int channel = 0; channel < columns.size(); channel++) {
-                Block block = page.getBlock(channel);
-                BlockBuilder builder = batch.getBlockBuilder(channel);
-                for (int index = 0; index < count; index++) {
-                    builder.append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(positions[index]));
-                }
-            }
-            if (batch.getSizeInBytes() >= BATCH_BYTES) {
-                flush();
+            for (int index = 0; index < count; index++) {
+                append(page, positions[index]);
             }
         }
         heapBytes = batch.getRetainedSizeInBytes() + (writer == null ? 0 : writer.heapBytes());
+    }
+
+    private void append(Page page, int position) {
+        batch.declarePosition();
+        for (int channel = 0; channel < columns.size(); channel++) {
+            Block block = page.getBlock(channel);
+            batch.getBlockBuilder(channel)
+                    .append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(position));
+        }
+        if (batch.getSizeInBytes() >= BATCH_BYTES) {
+            flush();
+        }
     }
 
     long heapBytes() {

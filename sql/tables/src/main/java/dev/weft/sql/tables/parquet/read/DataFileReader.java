@@ -38,8 +38,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.MessageColumnIO;
@@ -63,8 +65,17 @@ public final class DataFileReader implements ConnectorPageSource {
             .withMaxPageReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
             .build();
 
-    /** Pages of vectors are kept this small, so that they stay in the processor's cache while they are used. */
-    private static final long VECTOR_PAGE_BYTES = 256 << 10;
+    /**
+     * Pages of vectors are kept this small, so that they stay in the processor's cache while they are used. So are pages of wide
+     * rows, of which only the average size is known, so that a run of rows that are far wider still fits.
+     */
+    private static final long PAGE_BYTES = 256 << 10;
+
+    /** A row group that is no larger than this once decoded cannot make a page that is too large. */
+    private static final long HARMLESS_GROUP_BYTES = 32 << 20;
+
+    /** What a decoded value takes at most, besides a text's characters: itself or its offset, and the levels of its nesting. */
+    private static final int VALUE_BYTES = 16;
 
     private final AggregatedMemoryContext memory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
     private final List<Function<SourcePage, Block>> outputs = new ArrayList<>();
@@ -81,13 +92,17 @@ public final class DataFileReader implements ConnectorPageSource {
         void read(FileRef file, long position, ByteBuffer into);
     }
 
-    /** @param predicate is keyed by field; row groups that cannot satisfy it are skipped */
+    /**
+     * @param rowBytes the average size in memory of these columns of a row, vectors aside, or 0 if it is not known
+     * @param predicate is keyed by field; row groups that cannot satisfy it are skipped
+     */
     public DataFileReader(
             Bytes bytes,
             FileRef file,
             long start,
             long length,
             List<FileColumn> columns,
+            long rowBytes,
             TupleDomain<String> predicate,
             MemoryContext accounting) {
         this.accounting = accounting;
@@ -114,7 +129,7 @@ public final class DataFileReader implements ConnectorPageSource {
                     source,
                     DateTimeZone.UTC,
                     memory,
-                    options(),
+                    options(widestRowBytes(groups, stored, rowBytes)),
                     failure ->
                             failure instanceof RuntimeException unchecked ? unchecked : new RuntimeException(failure),
                     Optional.empty(),
@@ -200,11 +215,31 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     /**
-     * The options for Trino's reader. It sizes pages by the columns that it reads itself, which leaves the vectors out,
-     * so we limit the rows.
+     * The average size of a decoded row in the row group where that is greatest, or 0 if all groups are harmless. The footer
+     * knows how many values there are, but only the manifest knows the size of texts that are stored once and repeated.
      */
-    private ParquetReaderOptions options() {
-        int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, vectorRowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
+    private static long widestRowBytes(List<RowGroupInfo> groups, List<Column> stored, long averageRowBytes) {
+        Set<String> fields = stored.stream().map(Column::name).collect(Collectors.toSet());
+        long widest = 0;
+        for (RowGroupInfo group : groups) {
+            long rows = Math.max(1, group.prunedBlockMetadata().getRowCount());
+            long byFooter = group.prunedBlockMetadata().getColumns().stream()
+                    .filter(chunk -> fields.contains(chunk.getPath().toArray()[0]))
+                    .mapToLong(chunk -> chunk.getValueCount() * VALUE_BYTES + chunk.getTotalUncompressedSize())
+                    .sum();
+            long bytes = Math.max(byFooter, rows * averageRowBytes);
+            widest = bytes > HARMLESS_GROUP_BYTES ? Math.max(widest, bytes / rows) : widest;
+        }
+        return widest;
+    }
+
+    /**
+     * The options for Trino's reader. It sizes pages by what it has decoded so far. That leaves out the vectors, and any column
+     * that a filter has not yet let through, so we limit the rows.
+     */
+    private ParquetReaderOptions options(long storedRowBytes) {
+        int rows = Math.clamp(
+                PAGE_BYTES / Math.max(1, vectorRowBytes + storedRowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
         return ParquetReaderOptions.builder(OPTIONS)
                 .withMaxReadBlockRowCount(rows)
                 .build();

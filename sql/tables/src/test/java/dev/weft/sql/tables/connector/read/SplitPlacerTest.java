@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.spi.HostAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ final class SplitPlacerTest {
                         0,
                         FileSplit.WORK_MAX,
                         work,
+                        Map.of(),
                         IntStream.range(0, 3)
                                 .mapToObj(copy -> HostAddress.fromParts("worker", 1 + index % groups * 3 + copy))
                                 .toList()))

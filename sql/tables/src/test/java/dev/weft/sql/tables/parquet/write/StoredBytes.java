@@ -30,7 +30,7 @@ final class StoredBytes implements DataFileReader.Bytes {
     void scan(long start, long length, List<FileColumn> columns, Consumer<Page> consumer) {
         var file = new FileRef(new FileId(1, 1), 0, content.length, 0, false);
         try (var reader =
-                new DataFileReader(this, file, start, length, columns, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
+                new DataFileReader(this, file, start, length, columns, 0, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
             for (SourcePage page = reader.getNextSourcePage(); page != null; page = reader.getNextSourcePage()) {
                 consumer.accept(page.getPage());
             }
