@@ -71,6 +71,7 @@ final class Acceptor implements AutoCloseable {
                 SocketChannel channel = port.accept();
                 if (open.size() < CONNECTIONS_MAX) {
                     open.add(channel);
+                    handshake.expect(channel);
                     threads.newThread(() -> serve(channel)).start();
                 } else {
                     channel.close();

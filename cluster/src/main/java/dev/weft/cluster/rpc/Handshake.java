@@ -30,11 +30,16 @@ public final class Handshake {
     private static final int HELLO_BYTES = 2 * Integer.BYTES + 1 + NONCE_BYTES + ID_BYTES;
     private static final int PROOF_BYTES = 32;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    /** A peer sends its greeting as soon as it has connected. */
+    private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(5);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Secret secret;
     private final String selfId;
     private final Optional<LinkTls> tls;
+    private final UnprovenConnections unproven = new UnprovenConnections();
 
     /** The other side is not who it should be. Trying again will not help. */
     public static final class Refused extends IOException {
@@ -77,19 +82,33 @@ public final class Handshake {
         }
     }
 
+    /** Counts a connection that has just come in against the limit on strangers, until {@link #accept} knows who it is. */
+    public void expect(SocketChannel channel) {
+        unproven.add(channel);
+    }
+
     /** Shakes hands as the accepting side. */
     public PeerConnection accept(SocketChannel channel) throws IOException {
         try (ChannelDeadline _ = ChannelDeadline.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
             write(channel, mine);
-            byte[] theirs = read(channel, HELLO_BYTES);
+            byte[] theirs = readGreeting(channel);
             String id = idIn(theirs);
             byte[] offered = read(channel, PROOF_BYTES);
             byte[] expected = sign('C', theirs, mine);
             // A stranger learns that it was refused, but gets no signature to guess the secret from.
             write(channel, MessageDigest.isEqual(offered, expected) ? sign('S', theirs, mine) : new byte[PROOF_BYTES]);
             verify(offered, expected);
+            unproven.remove(channel);
             return connection(channel, false, id);
+        } finally {
+            unproven.remove(channel);
+        }
+    }
+
+    private static byte[] readGreeting(SocketChannel channel) throws IOException {
+        try (ChannelDeadline _ = ChannelDeadline.closing(channel, GREETING_TIMEOUT)) {
+            return read(channel, HELLO_BYTES);
         }
     }
 

@@ -1,17 +1,21 @@
 package dev.weft.cluster.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.TestPorts;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +48,26 @@ final class SocketRpcTest {
     void close() {
         client.close();
         server.close();
+    }
+
+    @Test
+    void silentStrangersAreFewAndKeepNoPeerOut() throws IOException {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() <= UnprovenConnections.CONNECTIONS_MAX) {
+                strangers.add(new Socket(address.host(), address.rpcPort()));
+            }
+
+            assertThat(client.call(peer, ECHO, "still here", LONG)).isEqualTo("still here");
+
+            // The oldest was closed before the peer was let in.
+            strangers.getFirst().setSoTimeout(4000);
+            assertThatNoException().isThrownBy(strangers.getFirst().getInputStream()::readAllBytes);
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
     }
 
     @Test

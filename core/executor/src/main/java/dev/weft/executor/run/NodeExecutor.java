@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** A node's block executor: starts runs, and hands each the connections that its peers open. */
 public final class NodeExecutor implements BlockExecutor {
@@ -67,11 +68,13 @@ public final class NodeExecutor implements BlockExecutor {
         while (listener.isOpen()) {
             try {
                 SocketChannel channel = listener.accept();
+                handshake.expect(channel);
                 Thread.ofVirtual().start(() -> admit(channel));
             } catch (ClosedChannelException _) {
                 return;
             } catch (IOException e) {
                 LOG.warn("Could not accept a block link: %s", e.getMessage());
+                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
             }
         }
     }
