@@ -125,4 +125,4 @@ its few lengths. No run gave wrong bits, but three kinds of program failed, and 
 
 After that, 3,000 further runs with narrow windows and 600 with shifting tiles gave the reference bits. At budgets from the least that the planner
 accepts upwards, 2 of 80 such programs with matrices of up to 25 MB still ran out of memory. Both were at the very least, 46 and 58 MB, and failed while
-one operation was pinning its operands: a copy of an imported matrix in one, a formula in the other. We left that unmended.
+one operation was pinning its operands: a copy of an imported matrix in one, a formula in the other. That was [mended later](bugs/accepted-jobs-ran-out-of-memory.md).

@@ -10,6 +10,8 @@ import java.util.List;
  * @param id the same on all nodes, and never used again: nodes of different runs do not hear each other
  * @param peers in the order of {@link Layout#machines}, this node included
  * @param fromVersion the committed version to continue, or -1 to make version 0 first
+ * @param memoryBytes the most that the run may take, which is all that was free when it began
+ * @param account what it holds of the memory that it shares with the node's other runs
  * @param skipsZeros whether products may leave out the terms that are zero, which changes no bit
  */
 public record RunSpec(
@@ -21,6 +23,7 @@ public record RunSpec(
         long fromVersion,
         int threads,
         long memoryBytes,
+        NodeMemory.Account account,
         boolean skipsZeros) {
 
     /**

@@ -16,6 +16,16 @@ public final class ModelTooLargeException extends RuntimeException {
                 offeredBytes / 1e9));
     }
 
+    ModelTooLargeException(long iteration, long neededBytes, long budgetBytes) {
+        super(String.format(
+                Locale.ROOT,
+                "The model is too large for this cluster: one operation of iteration %d needs about %.2f GB of memory"
+                        + " on a node that has %.2f GB for training. Add nodes or memory, or make its matrices smaller",
+                iteration,
+                neededBytes / 1e9,
+                budgetBytes / 1e9));
+    }
+
     ModelTooLargeException(Shape matrix, int nodes, long offeredBytes) {
         super(String.format(
                 Locale.ROOT,

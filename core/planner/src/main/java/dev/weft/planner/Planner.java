@@ -56,6 +56,35 @@ public final class Planner {
     }
 
     /**
+     * Chooses the best layout that also holds the iterations before the typical one, which may need far more memory.
+     *
+     * @param firstIteration the first that is yet to be computed
+     */
+    public static Plan planFrom(
+            long firstIteration, Program program, Geometry geometry, List<Machine> machines, LinkCosts costs) {
+        Plan plan = plan(program, geometry, machines, costs);
+        EarlyIterations early = new EarlyIterations(program, firstIteration);
+        if (geometry.nodes() == 0 && early.shortageOn(plan.layout(), machines).isPresent()) {
+            plan = plan(program, geometry.withNodes(machines.size()), machines, costs);
+        }
+        Optional<ModelTooLargeException> shortage = early.shortageOn(plan.layout(), machines);
+        if (shortage.isPresent()) {
+            throw shortage.get();
+        }
+        return plan;
+    }
+
+    /** Checks that the model fits from an iteration on, as {@link #planFrom} does. As a rule that is much quicker. */
+    public static void requireFitFrom(
+            long firstIteration, Program program, Geometry geometry, List<Machine> machines, LinkCosts costs) {
+        if (new EarlyIterations(program, firstIteration).mayNeedMore(machines)) {
+            planFrom(firstIteration, program, geometry, machines, costs);
+        } else {
+            requireFit(program, geometry, machines, costs);
+        }
+    }
+
+    /**
      * Evens out a layout that is running. Its nodes keep their places, because a node's measured speed includes
      * whatever the cost model misjudges about its place.
      *

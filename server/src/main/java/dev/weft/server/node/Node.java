@@ -3,6 +3,7 @@ package dev.weft.server.node;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.executor.NodeMemory;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.console.Console;
 import dev.weft.server.monitor.Monitor;
@@ -62,7 +63,8 @@ final class Node implements AutoCloseable {
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());
         extensions.add(own(new LoadExtension(store, access)));
-        var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()));
+        var memory = new NodeMemory(resources.trainingBytes());
+        var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes(), memory));
         var feed = new FeedExtension(cluster, store, scorers, settings.directory());
         extensions.add(feed);
         extensions.add(new ScoreExtension(scorers));
@@ -72,10 +74,10 @@ final class Node implements AutoCloseable {
                 feed.feeds(),
                 feed.validator(),
                 resources.threads(),
-                resources.trainingBytes(),
+                memory,
                 settings.directory().resolve("spill")));
         extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
-        extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access));
+        extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
         extensions.add(own(new BackupExtension(cluster, store, access)));
@@ -89,6 +91,7 @@ final class Node implements AutoCloseable {
                 extensions));
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
+        FullHeapExit.firstTry(engine::stopClients);
         if (cluster.self().gateway()) {
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }

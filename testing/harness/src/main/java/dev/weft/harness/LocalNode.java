@@ -123,6 +123,11 @@ public final class LocalNode {
         return memoryBytes("VmRSS:");
     }
 
+    /** The part of that which the system cannot take back, as it can the pages of a file. */
+    public long anonymousBytes() {
+        return memoryBytes("RssAnon:");
+    }
+
     /** The most that has been resident since the process started. */
     public long peakResidentBytes() {
         return memoryBytes("VmHWM:");

@@ -65,6 +65,15 @@ public final class FeatureEncoder {
                 .encode(rowPage.column(SourceColumn.positionOf(feature.column(), columns)), rows, rowCount);
     }
 
+    /** Does as {@link KeyEncoder#rowsToEncodeAtOnce} does, for all the embedded bags. */
+    public int rowsToEncodeAtOnce(RowPage rowPage, int[] rows) {
+        List<Cells> bags = embedded.stream()
+                .filter(Feature.Embedded::bag)
+                .map(feature -> rowPage.column(SourceColumn.positionOf(feature.column(), columns)))
+                .toList();
+        return KeyEncoder.rowsToEncodeAtOnce(bags, rows);
+    }
+
     public static void checkKind(Feature feature, SourceColumn column) {
         Kind kind = column.kind();
         String needed = switch (feature) {

@@ -17,6 +17,8 @@ public final class KeyEncoder {
     private static final long FIRST_INVERSE = 0x96de1b173f119089L;
     private static final long SECOND_INVERSE = 0x319642b2d24d8ec3L;
 
+    private static final int TERMS_AT_ONCE_MAX = 1 << 18;
+
     private record Term(long key, double weight) {}
 
     private final boolean bag;
@@ -36,6 +38,22 @@ public final class KeyEncoder {
         long x = (key ^ key >>> 31 ^ key >>> 62) * SECOND_INVERSE;
         x = (x ^ x >>> 27 ^ x >>> 54) * FIRST_INVERSE;
         return x ^ x >>> 30 ^ x >>> 60;
+    }
+
+    /** How many of the first of some rows have few enough terms in these bags to hold their keys on the heap. It is at least one, if there is a row. */
+    public static int rowsToEncodeAtOnce(List<Cells> bags, int[] rows) {
+        long[] terms = {0};
+        for (int index = 0; index < rows.length; index++) {
+            for (Cells bag : bags) {
+                if (!bag.isNull(rows[index])) {
+                    bag.termIds(rows[index], (_, _) -> terms[0]++);
+                }
+            }
+            if (terms[0] > TERMS_AT_ONCE_MAX) {
+                return Math.max(1, index);
+            }
+        }
+        return rows.length;
     }
 
     /** Reads a row, and returns how many different keys it has. They are then at hand in ascending order. */

@@ -9,6 +9,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.NodeMemory;
 import dev.weft.planner.layout.Machine;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
@@ -66,7 +67,7 @@ public final class TrainingService implements AutoCloseable {
     private final Optional<Drivers> drivers;
 
     /**
-     * @param memoryBytes what this node may spend on training
+     * @param memory what this node may spend on training
      * @param scratch a directory for what does not fit in that
      */
     public TrainingService(
@@ -75,9 +76,9 @@ public final class TrainingService implements AutoCloseable {
             Feeds feeds,
             Validator validator,
             int threads,
-            long memoryBytes,
+            NodeMemory memory,
             Path scratch) {
-        this(cluster, store, feeds, validator, () -> Agents.listen(cluster, scratch), threads, memoryBytes);
+        this(cluster, store, feeds, validator, () -> Agents.listen(cluster, scratch), threads, memory);
     }
 
     public TrainingService(
@@ -87,13 +88,13 @@ public final class TrainingService implements AutoCloseable {
             Validator validator,
             Supplier<BlockExecutor> engine,
             int threads,
-            long memoryBytes) {
+            NodeMemory memory) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
         this.clusterPlanner = new ClusterPlanner(cluster.membership(), cluster.catalog());
         this.agents = cluster.self().computes()
-                ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memoryBytes))
+                ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memory))
                 : Optional.empty();
         this.drivers = cluster.self().gateway()
                 ? Optional.of(new Drivers(cluster, store, feeds, validator, clusterPlanner))

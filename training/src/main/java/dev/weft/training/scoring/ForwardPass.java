@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A scoring step, ready to run. A matrix of the state that is only multiplied by is never held whole. */
@@ -38,6 +39,8 @@ final class ForwardPass {
     /** The last operator that needs each value in memory, or -1 if none does. */
     private final int[] lastUse;
 
+    private final long peakBytes;
+
     ForwardPass(Step step) {
         operators = step.operators();
         result = step.result().orElseThrow();
@@ -53,6 +56,33 @@ final class ForwardPass {
         if (!operators.get(result).shape().batched()) {
             throw ModelException.invalid("PREDICT must have one row for each example");
         }
+        peakBytes = mostBytesAtOnce(_ -> true);
+    }
+
+    /** The most memory that a run holds at once. */
+    long peakBytes() {
+        return peakBytes;
+    }
+
+    /** The part of that which grows with the number of rows. */
+    long exampleBytes() {
+        return mostBytesAtOnce(Shape::batched);
+    }
+
+    private long mostBytesAtOnce(Predicate<Shape> counted) {
+        long[] freedAfter = new long[operators.size() + 1];
+        long held = 0;
+        long most = 0;
+        for (int position = 0; position <= result; position++) {
+            Shape shape = operators.get(position).shape();
+            if (lastUse[position] >= 0 && counted.test(shape)) {
+                held += shape.bytes();
+                freedAfter[lastUse[position]] += shape.bytes();
+            }
+            most = Math.max(most, held);
+            held -= freedAfter[position];
+        }
+        return most;
     }
 
     private void prepare(int position) {

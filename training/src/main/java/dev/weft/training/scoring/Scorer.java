@@ -1,5 +1,7 @@
 package dev.weft.training.scoring;
 
+import dev.weft.cluster.base.Heap;
+import dev.weft.executor.NodeMemory;
 import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.tensor.Matrix;
@@ -9,15 +11,16 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
+import dev.weft.training.model.Loans;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -26,6 +29,10 @@ public final class Scorer {
     private static final long ACTIVATION_BYTES_MAX = 8L << 20;
     private static final int CHUNK_ROWS_MAX = 512;
     private static final int CHUNK_ROWS_MIN = 8;
+
+    /** What each of the few scoring threads may take without asking. A pass that needs more borrows it from the node. */
+    private static final long PASS_BYTES_FREE = 32L << 20;
+
 
     /**
      * The work in one slice, as rows times bytes of weights. Each byte takes half an operation, so this is some tens of
@@ -36,6 +43,9 @@ public final class Scorer {
     private static final int SLICE_ROWS_MAX = 8192;
     private static final int SLICE_RESULT_BYTES = 4 << 20;
 
+    /** The predictions of the smallest chunk go on the heap, and may take a sixteenth of it. */
+    private static final long RESULT_WIDTH_MAX = Heap.BYTES / 16 / CHUNK_ROWS_MIN / Double.BYTES;
+
     public interface Predictions {
         /** @param values a classifier's probabilities, or else the row of {@code PREDICT}; the next call overwrites it */
         void accept(int row, double[] values);
@@ -45,6 +55,7 @@ public final class Scorer {
     private final long version;
     private final Encoding encoding;
     private final Map<Integer, ForwardPass> byRows = new ConcurrentHashMap<>();
+    private final NodeMemory memory;
     private final VersionWeights weights;
     private final int chunkRows;
     private final int width;
@@ -52,21 +63,25 @@ public final class Scorer {
     private volatile Optional<Boolean> logits;
 
     /** @param standardNetwork whether the program is that, whose classifiers predict probabilities */
-    Scorer(
-            Program program,
-            boolean standardNetwork,
-            long version,
-            Encoding encoding,
-            Function<ForwardPass, VersionWeights> weights) {
+    Scorer(Program program, boolean standardNetwork, long version, Encoding encoding, NodeMemory memory, Function<ForwardPass, VersionWeights> weights) {
         this.program = program;
         this.version = version;
         this.encoding = encoding;
+        this.memory = memory;
         this.logits = standardNetwork ? Optional.of(false) : Optional.empty();
         ForwardPass smallest = forward(CHUNK_ROWS_MIN);
         this.weights = weights.apply(smallest);
-        chunkRows = Integer.highestOneBit(
-                Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
+        long rowsOfFreePass = PASS_BYTES_FREE * CHUNK_ROWS_MIN / smallest.exampleBytes();
+        chunkRows = Integer.highestOneBit(Math.clamp(
+                Math.min(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), rowsOfFreePass),
+                CHUNK_ROWS_MIN,
+                CHUNK_ROWS_MAX));
         width = smallest.resultWidth();
+        if (width > RESULT_WIDTH_MAX) {
+            throw new ModelException(
+                    ModelException.Reason.TOO_LARGE,
+                    "PREDICT has %d columns, and a node's memory limit allows %d".formatted(width, RESULT_WIDTH_MAX));
+        }
         briefRows = Math.min(
                 SLICE_ROWS_MAX,
                 Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), SLICE_RESULT_BYTES / Double.BYTES / width));
@@ -109,7 +124,7 @@ public final class Scorer {
 
     private boolean missesOneOnTrialRows() {
         boolean[] missed = {false};
-        forward(CHUNK_ROWS_MIN).run(weights, version + 1, new TrialRows(), result -> {
+        run(forward(CHUNK_ROWS_MIN), new TrialRows(), result -> {
             double[] values = new double[width];
             for (int row = 0; row < result.rows(); row++) {
                 copyRow(result, row, values);
@@ -133,17 +148,28 @@ public final class Scorer {
     /** Predicts some of a page's rows. A prediction is reported under its row's place among those. */
     public void score(FeatureEncoder encoder, RowPage rowPage, int[] rows, Predictions predictions) {
         boolean ofLogits = rows.length > 0 && predictsLogits();
-        for (Operator.Lookup lookup :
-                rows.length > chunkRows ? forward(chunkRows).lookups() : List.<Operator.Lookup>of()) {
-            weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+        if (rows.length > chunkRows && encoder.rowsToEncodeAtOnce(rowPage, rows) == rows.length) {
+            for (Operator.Lookup lookup : forward(chunkRows).lookups()) {
+                weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+            }
         }
-        for (int first = 0; first < rows.length; first += chunkRows) {
+        for (int first = 0; first < rows.length; ) {
             ScoringThrottle.awaitTurn();
-            Span chunk = new Span(first, Math.min(rows.length, first + chunkRows));
+            int[] next = Arrays.copyOfRange(rows, first, Math.min(rows.length, first + chunkRows));
+            Span chunk = Span.of(encoder.rowsToEncodeAtOnce(rowPage, next)).shift(first);
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
-            int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
-            var examples = new EncodedRows(encoder, rowPage, Arrays.copyOfRange(rows, chunk.from(), chunk.to()));
-            forward(padded).run(weights, version + 1, examples, result -> report(result, ofLogits, chunk, predictions));
+            ForwardPass pass = forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
+            var examples = new EncodedRows(encoder, rowPage, Arrays.copyOf(next, chunk.length()));
+            run(pass, examples, result -> report(result, ofLogits, chunk, predictions));
+            first = chunk.to();
+        }
+    }
+
+    private void run(ForwardPass pass, ForwardPass.Examples examples, Consumer<Matrix> result) {
+        try (NodeMemory.Loan _ = pass.peakBytes() <= PASS_BYTES_FREE
+                ? NodeMemory.Loan.NOTHING
+                : Loans.take(memory, pass.peakBytes(), "Scoring with this model's PREDICT")) {
+            pass.run(weights, version + 1, examples, result);
         }
     }
 

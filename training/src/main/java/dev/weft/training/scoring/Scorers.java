@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.executor.NodeMemory;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
@@ -26,6 +27,7 @@ public final class Scorers implements AutoCloseable {
     public record Subject(Model model, Version version) {}
 
     private final Store store;
+    private final NodeMemory memory;
     private final PanelCache panelCache;
     private final StoredVectors storedVectors;
     private final RemoteProducts remoteProducts;
@@ -38,8 +40,12 @@ public final class Scorers implements AutoCloseable {
             .build();
     private final SharedLoading<Subject, Scorer> loading = new SharedLoading<>(scorers);
 
-    /** @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored */
-    public Scorers(ClusterNode node, Store store, int threads, long cacheBytes) {
+    /**
+     * @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored
+     * @param memory lends what an unusually large pass needs
+     */
+    public Scorers(ClusterNode node, Store store, int threads, long cacheBytes, NodeMemory memory) {
+        this.memory = memory;
         this.store = store;
         scoringThreads = new ScoringThreads(threads);
         panelCache = new PanelCache(store, node.clock(), cacheBytes);
@@ -93,6 +99,7 @@ public final class Scorers implements AutoCloseable {
                 subject.model().options().network().isPresent(),
                 subject.version().number(),
                 subject.model().encoding(store),
+                memory,
                 forward -> {
                     boolean fits = forward.stateBytes() <= panelCache.budgetBytes();
                     return new VersionWeights(

@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
 final class StoredVectors {
     private static final long ROW_BYTES_MAX = Heap.BYTES / 16;
     private static final long KEY_BYTES_MAX = Heap.BYTES / 24;
-    private static final int ENTRY_BYTES = 120;
+    static final int ENTRY_BYTES = 120;
     private static final int PREFETCHES_IN_CACHE = 4;
     private static final Logger LOG = Logger.get(StoredVectors.class);
     private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);

@@ -17,6 +17,9 @@ import java.util.Map;
 
 /** The keyed tables of one version, for scoring. It is thread-safe. */
 public final class VersionVectors {
+    /** The most bytes of vectors that are fetched at once. They pass through the heap, here and on the nodes that hold them. */
+    private static final int PIECE_BYTES = 4 << 20;
+
     private final StoredVectors stored;
     private final FileRef manifest;
     private final Map<KeyedTable, List<StoredShard>> shards = new IdentityHashMap<>();
@@ -30,11 +33,17 @@ public final class VersionVectors {
     /** The product of a sparse input with a slot, with the bits that it has in training. */
     public void lookUp(Slot slot, SparseRows input, Matrix out) {
         KeyedTable table = tableOf(slot);
-        SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
-        try (Arena arena = Arena.ofConfined()) {
-            Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());
-            stored.read(new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
-            SparseProducts.multiply(input, distinct.positions(), vectors, out);
+        int entries = input.starts()[input.rows()];
+        int entriesAtOnce = Math.max(1, PIECE_BYTES / (Float.BYTES * out.cols() + StoredVectors.ENTRY_BYTES));
+        out.clear();
+        for (int first = 0; first < entries; first += entriesAtOnce) {
+            SparseRows piece = input.only(new Span(first, Math.min(entries, first + entriesAtOnce)));
+            SparseRows.Distinct distinct = piece.distinct(Span.of(piece.rows()));
+            try (Arena arena = Arena.ofConfined()) {
+                Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());
+                stored.read(new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
+                SparseProducts.addProduct(piece, distinct.positions(), vectors, out);
+            }
         }
     }
 

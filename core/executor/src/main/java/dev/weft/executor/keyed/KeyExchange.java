@@ -22,14 +22,16 @@ import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseProducts;
 import dev.weft.tensor.sparse.SparseRows;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -52,31 +54,40 @@ public final class KeyExchange {
 
     private record LookupId(long iteration, int table, int port, int firstExample) {}
 
-    /** A lookup whose requests have been sent. */
+    /** Some examples' keys, and for each entry, where its key is among those that were asked for. */
+    private record Entries(SparseRows input, int[] positions) {}
+
+    /**
+     * A lookup whose requests have been sent.
+     *
+     * @param kept is empty if the examples must be read again, which they must if many keys are under way
+     */
     private record Pending(
-            SparseRows input,
-            SparseRows.Distinct distinct,
-            Queue<KeyMessage> answers,
-            AtomicInteger awaited,
-            Runnable answered) {}
+            long[] keys, Optional<Entries> kept, Queue<KeyMessage> answers, AtomicInteger awaited, Runnable answered) {}
+
+    /** A block of a piece of examples, whose rows are summed together. */
+    private record Summands(SparseRows input, Matrix values, Span block, SparseRows.Distinct distinct) {}
 
     private final RunSpec spec;
     private final RunCallbacks callbacks;
+    private final KeyReader reader;
     private final MemoryPool pool;
     private final Sender sender;
     private final List<KeyedTable> tables;
     private final List<ShardServer> servers = new ArrayList<>();
     private final Map<LookupId, Pending> pending = new ConcurrentHashMap<>();
+    private final AtomicLong keptEntries = new AtomicLong();
 
     public KeyExchange(RunSpec spec, RunCallbacks callbacks, MemoryPool pool, Sender sender) {
         this.spec = spec;
         this.callbacks = callbacks;
+        this.reader = new KeyReader(callbacks);
         this.pool = pool;
         this.sender = sender;
         this.tables = spec.program().keyedTables();
         long stateBytes =
                 tables.isEmpty() ? 0 : ArithmeticProfile.of(spec.program()).stateBytes();
-        RowMemory memory = new RowMemory(pool, KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
+        RowMemory memory = new RowMemory(pool, spec.account(), KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
         for (KeyedTable table : tables) {
             servers.add(new ShardServer(
                     this, table, new Shard(table, bucketsOf(spec.self()), memory), pool, spec.fromVersion()));
@@ -128,15 +139,23 @@ public final class KeyExchange {
      */
     public void request(long iteration, Operator.Lookup lookup, Span examples, Runnable answered) {
         LookupId id = idOf(iteration, lookup, examples);
-        SparseRows input = callbacks.readKeys(iteration, lookup.input(), examples);
-        SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
-        pending.put(
-                id, new Pending(input, distinct, new ConcurrentLinkedQueue<>(), new AtomicInteger(owners()), answered));
+        long[] keys = {};
+        Optional<Entries> kept = Optional.empty();
+        for (Span piece : reader.pieces(iteration, lookup.input(), examples)) {
+            SparseRows input = reader.read(iteration, lookup.input(), piece);
+            SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
+            keys = union(keys, distinct.keys());
+            if (piece.equals(examples) && keptEntries.get() + distinct.positions().length <= KeyReader.PIECE_ENTRIES) {
+                keptEntries.addAndGet(distinct.positions().length);
+                kept = Optional.of(new Entries(input, distinct.positions()));
+            }
+        }
+        pending.put(id, new Pending(keys, kept, new ConcurrentLinkedQueue<>(), new AtomicInteger(owners()), answered));
         for (int owner = 0; owner < owners(); owner++) {
-            Span owned = KeyBuckets.among(distinct.keys(), bucketsOf(owner));
+            Span owned = KeyBuckets.among(keys, bucketsOf(owner));
             KeyMessage request =
                     newMessage(KeyMessage.Kind.REQUEST, id.table(), id.port(), examples, owned.length(), 0);
-            request.putKeys(0, distinct.keys(), owned);
+            request.putKeys(0, keys, owned);
             send(iteration, request, owner);
         }
     }
@@ -148,7 +167,7 @@ public final class KeyExchange {
     public void lookUp(long iteration, Operator.Lookup lookup, Span examples, Matrix into) {
         LookupId id = idOf(iteration, lookup, examples);
         Pending asked = pending.get(id);
-        long[] keys = asked.distinct().keys();
+        long[] keys = asked.keys();
         PooledMatrix vectors = PooledMatrix.allocate(pool, Rect.of(keys.length, into.cols()));
         try {
             for (KeyMessage answer : asked.answers()) {
@@ -160,11 +179,41 @@ public final class KeyExchange {
                             KeyBuckets.among(keys, bucketsOf(answer.sender())).from());
                 }
             }
-            SparseProducts.multiply(asked.input(), asked.distinct().positions(), vectors.matrix(), into);
+            if (asked.kept().orElse(null) instanceof Entries(SparseRows input, int[] positions)) {
+                SparseProducts.multiply(input, positions, vectors.matrix(), into);
+            } else {
+                for (Span piece : reader.pieces(iteration, lookup.input(), examples)) {
+                    SparseRows input = reader.read(iteration, lookup.input(), piece);
+                    int[] positions = new int[input.starts()[input.rows()]];
+                    Arrays.setAll(positions, entry -> Arrays.binarySearch(keys, input.keys()[entry]));
+                    SparseProducts.multiply(input, positions, vectors.matrix(), rowsOf(into, piece, examples));
+                }
+            }
         } finally {
             vectors.release();
         }
         pending.remove(id).answers().forEach(answer -> answer.block().release());
+        asked.kept().ifPresent(kept -> keptEntries.addAndGet(-kept.positions().length));
+    }
+
+    /** Merges two ascending lists of different keys. */
+    private static long[] union(long[] some, long[] others) {
+        if (some.length == 0) {
+            return others;
+        }
+        long[] all = new long[some.length + others.length];
+        int count = 0;
+        for (int one = 0, other = 0; one < some.length || other < others.length; count++) {
+            all[count] = other == others.length || one < some.length && some[one] <= others[other] ? some[one] : others[other];
+            one += one < some.length && some[one] == all[count] ? 1 : 0;
+            other += other < others.length && others[other] == all[count] ? 1 : 0;
+        }
+        return Arrays.copyOf(all, count);
+    }
+
+    /** The rows of a piece, in a matrix that has a row for each of some examples. */
+    private static Matrix rowsOf(Matrix matrix, Span piece, Span examples) {
+        return matrix.window(new Rect(piece.shift(-examples.from()), Span.of(matrix.cols())));
     }
 
     /**
@@ -179,7 +228,7 @@ public final class KeyExchange {
                 newMessage(KeyMessage.Kind.OPERAND, table, scatter.operand(), examples, count, values.cols()));
         try {
             if (operand.isScattered()) {
-                sumByKey(callbacks.readKeys(iteration, operand.input(), examples), values, addMessage, messages);
+                sumByKey(summands(iteration, operand.input(), examples, values), values.cols(), addMessage, messages);
             } else {
                 IntStream.range(0, owners()).forEach(_ -> addMessage.accept(1));
                 messages.forEach(message -> values.copyTo(message.rows()));
@@ -223,36 +272,46 @@ public final class KeyExchange {
         }
     }
 
+    /** The blocks of some examples. If those are several pieces, each is read anew whenever they are gone through. */
+    private Iterable<Summands> summands(long iteration, int input, Span examples, Matrix values) {
+        List<Span> pieces = reader.pieces(iteration, input, examples);
+        Function<Span, List<Summands>> blocksOf = piece -> {
+            SparseRows keys = reader.read(iteration, input, piece);
+            List<Summands> blocks = new ArrayList<>();
+            for (int first = 0; first < keys.rows(); first += KeyedUpdate.BLOCK_ROWS) {
+                Span block = new Span(first, Math.min(keys.rows(), first + KeyedUpdate.BLOCK_ROWS));
+                blocks.add(new Summands(keys, rowsOf(values, piece, examples), block, keys.distinct(block)));
+            }
+            return blocks;
+        };
+        return pieces.size() == 1
+                ? blocksOf.apply(examples)
+                : () -> pieces.stream().map(blocksOf).flatMap(List::stream).iterator();
+    }
+
     /** Makes a message for each owner, with the sums of its keys in the first block of examples, then in the next. */
-    private void sumByKey(SparseRows input, Matrix values, IntConsumer addMessage, List<KeyMessage> messages) {
-        SequencedMap<Span, SparseRows.Distinct> blocks = new LinkedHashMap<>();
-        for (int first = 0; first < input.rows(); first += KeyedUpdate.BLOCK_ROWS) {
-            Span block = new Span(first, Math.min(input.rows(), first + KeyedUpdate.BLOCK_ROWS));
-            blocks.put(block, input.distinct(block));
+    private void sumByKey(Iterable<Summands> blocks, int width, IntConsumer addMessage, List<KeyMessage> messages) {
+        int[] counts = new int[owners()];
+        int keysMax = 0;
+        for (Summands summands : blocks) {
+            long[] keys = summands.distinct().keys();
+            keysMax = Math.max(keysMax, keys.length);
+            Arrays.setAll(counts, owner -> counts[owner] + KeyBuckets.among(keys, bucketsOf(owner)).length());
         }
-        for (int owner = 0; owner < owners(); owner++) {
-            Span buckets = bucketsOf(owner);
-            addMessage.accept(blocks.values().stream()
-                    .mapToInt(distinct ->
-                            KeyBuckets.among(distinct.keys(), buckets).length())
-                    .sum());
-        }
-        int keysMax = blocks.values().stream()
-                .mapToInt(distinct -> distinct.keys().length)
-                .max()
-                .orElseThrow();
-        PooledMatrix scratch = PooledMatrix.allocate(pool, Rect.of(keysMax, values.cols()));
+        Arrays.stream(counts).forEach(addMessage);
+        PooledMatrix scratch = PooledMatrix.allocate(pool, Rect.of(keysMax, width));
         int[] filled = new int[owners()];
-        blocks.forEach((block, distinct) -> {
-            Matrix sums = scratch.matrix().window(Rect.of(distinct.keys().length, values.cols()));
-            SparseProducts.multiplyTransposed(input, block, distinct.positions(), values, sums);
+        for (Summands summands : blocks) {
+            SparseRows.Distinct distinct = summands.distinct();
+            Matrix sums = scratch.matrix().window(Rect.of(distinct.keys().length, width));
+            SparseProducts.multiplyTransposed(summands.input(), summands.block(), distinct.positions(), summands.values(), sums);
             for (int owner = 0; owner < filled.length; owner++) {
                 Span owned = KeyBuckets.among(distinct.keys(), bucketsOf(owner));
                 messages.get(owner).putKeys(filled[owner], distinct.keys(), owned);
                 copyRows(sums, owned, messages.get(owner).rows(), filled[owner]);
                 filled[owner] += owned.length();
             }
-        });
+        }
         scratch.release();
     }
 

@@ -60,6 +60,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         this.spec = spec;
         this.runCallbacks = runCallbacks;
         this.pool = new MemoryPool(spec.memoryBytes(), scratch);
+        spec.account().measureBy(pool::highWater);
         this.threads = new RunThreads(pool, runCallbacks::failed);
         this.readyQueue =
                 new ReadyQueue(spec.fromVersion() + 1, spec.layout().thrift().waitsForSaves() ? 0 : 1, reports::add);

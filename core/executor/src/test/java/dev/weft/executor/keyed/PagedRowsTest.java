@@ -3,6 +3,7 @@ package dev.weft.executor.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.executor.NodeMemory;
 import dev.weft.executor.ScratchException;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.RowMemory;
@@ -39,7 +40,7 @@ final class PagedRowsTest {
     @BeforeEach
     void fill() {
         pool = new MemoryPool(1 << 16, scratch);
-        rows = new RowStore(new RowMemory(pool, 0), WIDTH);
+        rows = new RowStore(new RowMemory(pool, new NodeMemory(0).open(0), 0), WIDTH);
         for (int key = 1; key <= KEYS; key++) {
             rows.add(key, 0);
         }

@@ -264,6 +264,17 @@ final class ExecutorTest {
                 .isEqualTo(rehearsal.expected(-1));
     }
 
+    /** The planner expects one key in an example, so it gives one node the whole batch, with over a million. */
+    @Test
+    void bagsThatAreReadInPiecesGiveTheReferenceBits() throws IOException {
+        Program program = keyedProgram(2, KeyedRehearsal.FIRST_LARGE_BAG + 1200, 1);
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+
+        Layout layout = Planner.plan(program, Geometry.parse("nodes = 1"), List.of(new Machine(1e11, 1, 1L << 30)), LinkCosts.LOOPBACK).layout();
+
+        assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
     /** A planner that expects many keys in an example divides the examples among the nodes, which must change no bit. */
     private static int expectedKeys(int seed) {
         return seed % 2 == 0 ? 1 : 2000;

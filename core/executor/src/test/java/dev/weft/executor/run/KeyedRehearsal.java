@@ -24,6 +24,9 @@ import java.util.stream.LongStream;
 
 /** The part of a {@link Rehearsal} that concerns keyed tables: their sparse inputs, and their rows in every version. */
 final class KeyedRehearsal {
+    /** The bags of a batch that is longer than this have over a thousand keys from here on. */
+    static final int FIRST_LARGE_BAG = 3000;
+
     private record Share(KeyedTable table, Span buckets) {}
 
     private final Program program;
@@ -45,7 +48,7 @@ final class KeyedRehearsal {
         SparseRows.Builder builder = new SparseRows.Builder(rows.length());
         for (int row = rows.from(); row < rows.to(); row++) {
             SplittableRandom random = new SplittableRandom(SplitMix.mix(iteration * 8 + input) + row);
-            int count = input == 0 ? Math.min(1, random.nextInt(10)) : random.nextInt(5);
+            int count = input == 0 ? Math.min(1, random.nextInt(10)) : row < FIRST_LARGE_BAG ? random.nextInt(5) : 3000;
             LongStream.generate(() -> SplitMix.mix((long) Math.exp(random.nextDouble(9))))
                     .limit(count)
                     .sorted()

@@ -3,6 +3,7 @@ package dev.weft.executor.run;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.executor.FrozenVersion;
+import dev.weft.executor.NodeMemory;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunProfile;
@@ -135,8 +136,9 @@ final class Rehearsal {
         try {
             List<Run> runs = new ArrayList<>();
             for (int node = 0; node < layout.nodeCount(); node++) {
+                long budget = budgets.applyAsLong(node);
                 RunSpec spec = new RunSpec(
-                        id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node), true);
+                        id, program, layout, node, peers, fromVersion, threads, budget, new NodeMemory(budget).open(budget), true);
                 runs.add(executors.get(node).start(spec, recorder));
                 List.of(retilings).forEach(runs.getLast()::retile);
                 runs.getLast()

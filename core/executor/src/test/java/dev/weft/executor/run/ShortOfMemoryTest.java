@@ -149,6 +149,56 @@ final class ShortOfMemoryTest {
         assertThat(scratch).isEmptyDirectory();
     }
 
+    /** The formula reads a transpose, whose pieces make a node's buffers larger than its tiles. */
+    @Test
+    void theLeastBudgetThatIsAcceptedHoldsAllOperandsOfAFormula() throws IOException {
+        Program program = bind("""
+                s[0][k:0...2] AS (random_blocks(900, 900, stream => k, scale => 0.01)),
+                a[0] AS (random_blocks(feature_width, 900, stream => 9, scale => 0.1)),
+                t[i:1...] AS (transpose(s[i-1][0]) + s[i-1][1]),
+                s[i:1...][k:0...2] AS (0.9 * s[i-1][k] + 0.01 * tanh(t[i])),
+                a[i:1...] AS (0.9 * a[i-1] + 0.001 * matmul(transpose(features[i]), tanh(matmul(features[i], a[i-1])))),
+                cost[i:1...] AS (mean(matmul(features[i], a[i-1])) + mean(t[i])) LOSS cost[i]""", 16, 16, 0);
+        Geometry geometry = Geometry.parse("nodes = 3");
+        long budget = plan(program, geometry, 1, 1L << 30).estimate().maxMemoryBytes();
+        while (isAccepted(program, geometry, budget * 97 / 100)) {
+            budget = budget * 97 / 100;
+        }
+        long least = budget;
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+
+        assertThat(rehearsal.run(plan(program, geometry, 1, least).layout(), -1, 1, _ -> least, scratch))
+                .isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
+    void anEarlyIterationThatCannotFitIsRefusedUnlessItIsPast() throws IOException {
+        Program program = bind("""
+                w[0] AS (matmul(random_blocks(feature_width, 100000, stream => 1), random_blocks(100000, 8, stream => 2))),
+                w[i:1...] AS (0.9 * w[i-1]),
+                cost[i:1...] AS (mean(matmul(features[i], w[i-1]))) LOSS cost[i]""", 16, 64, 0);
+        Geometry any = Geometry.parse("");
+        long small = 8 << 20;
+        long enough = 80 << 20;
+
+        assertThatThrownBy(() -> Planner.requireFitFrom(0, program, any, machines(2, small), LinkCosts.LOOPBACK))
+                .hasMessageContaining("one operation of iteration 0");
+        Planner.requireFitFrom(1, program, any, machines(2, small), LinkCosts.LOOPBACK);
+
+        Layout layout = Planner.planFrom(0, program, any, machines(2, enough), LinkCosts.LOOPBACK).layout();
+        Rehearsal rehearsal = new Rehearsal(program, 1);
+        assertThat(rehearsal.run(layout, -1, 1, _ -> enough, scratch)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    private static boolean isAccepted(Program program, Geometry geometry, long budget) {
+        try {
+            plan(program, geometry, 1, budget);
+            return true;
+        } catch (ModelTooLargeException _) {
+            return false;
+        }
+    }
+
     @Test
     void aWindowIsEnoughForALargeBatchAndTheDiskIsNotTouched() throws IOException {
         Program program = network(Collections.nCopies(6, 128), Optimizer.SGD, 8192);

@@ -9,6 +9,7 @@ import dev.weft.planner.schedule.Recomputation.Recipe;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.LocalValue;
 import dev.weft.planner.task.Task;
+import dev.weft.planner.task.ViewBuffers;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.product.Packed;
 import java.util.ArrayList;
@@ -103,6 +104,7 @@ final class MemoryTimeline {
     private final int end;
     private Map<Integer, Optional<Recipe>> recipes;
     private long stateBytes;
+    private long bytesOfLargestTask = -1;
 
     MemoryTimeline(List<Task> tasksOfOneNode) {
         tasks = tasksOfOneNode;
@@ -136,6 +138,13 @@ final class MemoryTimeline {
                 * (pack.left()
                         ? Packed.bytesAtMost(Packed.Side.LEFT, height, width)
                         : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
+    }
+
+    long bytesOfLargestTask() {
+        if (bytesOfLargestTask < 0) {
+            bytesOfLargestTask = ViewBuffers.bytesOfLargestTask(tasks);
+        }
+        return bytesOfLargestTask;
     }
 
     static long withWaste(long bytes) {

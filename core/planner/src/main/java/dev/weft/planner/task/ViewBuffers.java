@@ -43,6 +43,21 @@ public final class ViewBuffers {
         throw new IllegalArgumentException("no buffer holds " + view);
     }
 
+    /** The most that one of a node's tasks needs in memory at once, which no spilling can lessen. It leaves out slices of the batch. */
+    public static long bytesOfLargestTask(List<Task> tasksOfOneNode) {
+        ViewBuffers buffers = new ViewBuffers(tasksOfOneNode);
+        return tasksOfOneNode.stream()
+                .filter(task -> !(task.work() instanceof Work.Await || task.work() instanceof Work.RequestVectors))
+                .mapToLong(task -> task.views().stream()
+                        .map(buffers::of)
+                        .distinct()
+                        .filter(buffer -> buffer.granularity() == Granularity.ONCE)
+                        .mapToLong(buffer -> buffer.rect().bytes())
+                        .sum())
+                .max()
+                .orElse(0);
+    }
+
     private static Granularity slower(Granularity one, Granularity other) {
         if (one == Granularity.ONCE || other == Granularity.ONCE) {
             return Granularity.ONCE;

@@ -32,10 +32,15 @@ public final class SparseProducts {
      * @param positions for each entry, its row in {@code right}
      */
     public static void multiply(SparseRows left, int[] positions, Matrix right, Matrix out) {
+        out.clear();
+        addProduct(left, positions, right, out);
+    }
+
+    /** Continues a lookup with further entries, which gives the same bits as one lookup of all the entries. */
+    public static void addProduct(SparseRows left, int[] positions, Matrix right, Matrix out) {
         Raw.requireShape(out, left.rows(), right.cols());
         long from = Raw.address(right);
         long to = Raw.address(out);
-        out.clear();
         for (int row = 0; row < out.rows(); row++) {
             for (int entry = left.starts()[row]; entry < left.starts()[row + 1]; entry++) {
                 int source = Objects.checkIndex(positions[entry], right.rows());

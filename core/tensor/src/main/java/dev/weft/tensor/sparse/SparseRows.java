@@ -14,6 +14,16 @@ public record SparseRows(int[] starts, long[] keys, float[] weights) {
         return starts.length - 1;
     }
 
+    /** The same rows, with only some of their entries. */
+    public SparseRows only(Span entries) {
+        return new SparseRows(
+                Arrays.stream(starts)
+                        .map(start -> Math.clamp(start - entries.from(), 0, entries.length()))
+                        .toArray(),
+                Arrays.copyOfRange(keys, entries.from(), entries.to()),
+                Arrays.copyOfRange(weights, entries.from(), entries.to()));
+    }
+
     /**
      * The keys that some of the rows have.
      *

@@ -18,7 +18,12 @@ import java.util.List;
 /** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
 public final class SourceProfile {
     static final int CLASSES_MAX = 1 << 16;
+    static final int CLASS_CHARACTERS_MAX = 4_000_000;
     private static final int TALLIED_VALUES_MAX = 8192;
+
+    /** The columns of text share this equally. Each thread of a survey keeps a profile, outside the engine's accounts. */
+    private static final int TALLIED_CHARACTERS_MAX = 8_000_000;
+
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
     /** @param moments one for a number, one for each element of a vector, or none before the first value */
@@ -48,10 +53,16 @@ public final class SourceProfile {
 
     public static SourceProfile empty(ColumnRoles roles) {
         List<Summary> summaries = new ArrayList<>();
+        long texts = roles.columns().stream()
+                .filter(column -> column.kind() == SourceColumn.Kind.CATEGORY || column.kind() == SourceColumn.Kind.BAG)
+                .count();
+        long charactersEach = TALLIED_CHARACTERS_MAX / Math.max(1, texts);
         for (int column = 0; column < roles.columns().size(); column++) {
-            int limit = column == roles.label() ? CLASSES_MAX : TALLIED_VALUES_MAX;
+            ValueCounts values = column == roles.label()
+                    ? new ValueCounts(CLASSES_MAX, CLASS_CHARACTERS_MAX)
+                    : new ValueCounts(TALLIED_VALUES_MAX, charactersEach);
             summaries.add(
-                    new Summary(new ArrayList<>(), new ValueCounts(limit), new DistinctCount(), new ColumnCoverage()));
+                    new Summary(new ArrayList<>(), values, new DistinctCount(), new ColumnCoverage()));
         }
         return new SourceProfile(roles, summaries);
     }

@@ -6,24 +6,38 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Exact counts of a column's values, until there are too many. An approximate sketch would depend on order. */
+/** Exact counts of a column's values, until they are too many or too long. An approximate sketch would depend on order. */
 final class ValueCounts {
+    /** A longer value is a document, and no category. JSON would not take it for a name either. */
+    static final int VALUE_CHARACTERS_MAX = 16_000;
+
     @JsonProperty
     private final int limit;
+
+    @JsonProperty
+    private final long charactersMax;
 
     @JsonProperty
     private Map<String, Long> counts;
 
     @JsonProperty
+    private long characters;
+
+    @JsonProperty
     private long total;
 
-    ValueCounts(int limit) {
-        this(limit, new HashMap<>());
+    /** @param charactersMax of all the different values together */
+    ValueCounts(int limit, long charactersMax) {
+        this(limit, charactersMax, new HashMap<>());
     }
 
     @JsonCreator
-    ValueCounts(@JsonProperty("limit") int limit, @JsonProperty("counts") Map<String, Long> counts) {
+    ValueCounts(
+            @JsonProperty("limit") int limit,
+            @JsonProperty("charactersMax") long charactersMax,
+            @JsonProperty("counts") Map<String, Long> counts) {
         this.limit = limit;
+        this.charactersMax = charactersMax;
         this.counts = counts;
     }
 
@@ -43,8 +57,9 @@ final class ValueCounts {
 
     private void tally(String value, long count) {
         if (!overflowed()) {
+            characters += counts.containsKey(value) ? 0 : value.length();
             counts.merge(value, count, Long::sum);
-            if (counts.size() > limit) {
+            if (counts.size() > limit || characters > charactersMax || value.length() > VALUE_CHARACTERS_MAX) {
                 counts = null;
             }
         }

@@ -1,9 +1,12 @@
 package dev.weft.training.job.agent;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.NodeMemory;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.run.NodeExecutor;
 import dev.weft.language.Program;
@@ -34,12 +37,12 @@ public final class Agents implements AutoCloseable {
     private final Store store;
     private final Feeds feeds;
     private final int threads;
-    private final long memoryBytes;
+    private final NodeMemory memory;
     private final BlockExecutor executor;
     private final CoreSpeedProbe coreSpeedProbe;
     private final BackgroundStarts starts = new BackgroundStarts();
     private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
-    private final Map<Long, Long> bytesByJob = new ConcurrentHashMap<>();
+    private final Map<Long, NodeMemory.Account> accountByJob = new ConcurrentHashMap<>();
 
     /**
      * The latest attempt of each job that has been closed, so that an assignment that was held up on its way cannot
@@ -53,12 +56,12 @@ public final class Agents implements AutoCloseable {
     private volatile NodeTrace lastTimeline = NodeTrace.NONE;
 
     public Agents(
-            ClusterNode cluster, Store store, Feeds feeds, BlockExecutor executor, int threads, long memoryBytes) {
+            ClusterNode cluster, Store store, Feeds feeds, BlockExecutor executor, int threads, NodeMemory memory) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
         this.threads = threads;
-        this.memoryBytes = memoryBytes;
+        this.memory = memory;
         this.executor = executor;
         this.coreSpeedProbe = new CoreSpeedProbe(threads, byJob::isEmpty);
         cluster.rpc().handle(JobCalls.START, packed -> {
@@ -98,7 +101,7 @@ public final class Agents implements AutoCloseable {
     }
 
     private Capacity capacity() {
-        return new Capacity(coreSpeedProbe.flops(), threads, memoryBytes, Map.copyOf(bytesByJob));
+        return new Capacity(coreSpeedProbe.flops(), threads, memory.budgetBytes(), ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::heldBytes)));
     }
 
     private synchronized boolean start(AttemptAssignment assignment, Program program) {
@@ -123,6 +126,7 @@ public final class Agents implements AutoCloseable {
         if (needed > free) {
             throw new ClusterException("other jobs have taken its memory");
         }
+        NodeMemory.Account account = memory.open(needed);
         RunSpec spec = new RunSpec(
                 run.toString(),
                 program,
@@ -132,25 +136,26 @@ public final class Agents implements AutoCloseable {
                 assignment.fromVersion(),
                 threads,
                 free,
+                account,
                 Geometry.parse(assignment.model().options().geometry()).skipZeros());
         Agent agent = new Agent(cluster, store, feeds.reader(), assignment);
         try {
             agent.start(executor, spec, () -> close(run));
         } catch (RuntimeException e) {
+            account.close();
             agent.close();
             throw e;
         }
         byJob.put(run.job(), agent);
-        bytesByJob.put(run.job(), needed);
+        accountByJob.put(run.job(), account);
         return true;
     }
 
     private boolean permit(LeasedGrant leasedGrant) {
         Optional<Agent> agent = agentOf(leasedGrant.run());
         agent.ifPresent(found -> {
-            leasedGrant
-                    .changes()
-                    .forEach(change -> bytesByJob.replace(leasedGrant.run().job(), change.memoryBytes()));
+            Optional.ofNullable(accountByJob.get(leasedGrant.run().job()))
+                    .ifPresent(account -> leasedGrant.changes().forEach(change -> account.rebook(change.memoryBytes())));
             found.permit(leasedGrant);
         });
         return agent.isPresent();
@@ -168,7 +173,7 @@ public final class Agents implements AutoCloseable {
         if (agent != null && agent.assignment().run().attempt() <= run.attempt()) {
             lastTimeline = agent.timeline();
             byJob.remove(run.job());
-            bytesByJob.remove(run.job());
+            accountByJob.remove(run.job()).close();
             agent.close();
         }
     }

@@ -116,7 +116,7 @@ public final class ClusterPlanner {
         }
         try {
             PlanningWatchdog.patiently(PlanningWatchdog.STATEMENT_TIME_MAX, () -> {
-                Planner.requireFit(model.program(), geometryOf(model, nodes), machines(0), costs());
+                Planner.requireFitFrom(nextIteration(model), model.program(), geometryOf(model, nodes), machines(0), costs());
                 return model;
             });
         } catch (ModelTooLargeException e) {
@@ -250,7 +250,7 @@ public final class ClusterPlanner {
      * had when the model was created.
      */
     private Plan planWithRoomForKeys(Model model, Geometry geometry, List<Machine> machines, LinkCosts costs) {
-        Plan plan = Planner.plan(model.program(), geometry, machines, costs);
+        Plan plan = Planner.planFrom(nextIteration(model), model.program(), geometry, machines, costs);
         if (geometry.nodes() > 0 || model.program().keyedTables().isEmpty()) {
             return plan;
         }
@@ -266,6 +266,10 @@ public final class ClusterPlanner {
         return nodes == plan.layout().nodeCount()
                 ? plan
                 : Planner.plan(model.program(), geometry.withNodes(nodes), machines, costs);
+    }
+
+    private long nextIteration(Model model) {
+        return Versions.latest(catalog.latest(), model).map(version -> version.number() + 1).orElse(0L);
     }
 
     private List<Candidate> candidates() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
+import dev.weft.executor.NodeMemory;
 import dev.weft.executor.ScratchException;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.OpenLease;
@@ -247,7 +248,7 @@ final class ClusterFeedsTest {
             Path home = directory.resolve(node.self().id());
             stores.add(StoreNode.start(node, home));
             feeds.add(new ClusterFeeds(
-                    node, stores.getLast(), new Scorers(node, stores.getLast(), 1, 0), home.resolve("feed"), table));
+                    node, stores.getLast(), new Scorers(node, stores.getLast(), 1, 0, new NodeMemory(0)), home.resolve("feed"), table));
             table.scanners.put(node.self().id(), feeds.getLast().scanner());
         }
         fit();

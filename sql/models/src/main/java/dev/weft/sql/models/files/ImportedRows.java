@@ -26,6 +26,7 @@ import java.util.Optional;
 final class ImportedRows implements FrozenRows {
     private static final long BYTES_MAX = 1L << 30;
     private static final long KEYS_MAX = Heap.BYTES / 128;
+    private static final int HEAP_BYTES_PER_KEY = 2 * Long.BYTES + Integer.BYTES;
 
     private final KeyedParameter parameter;
     private final Matrix values;
@@ -33,7 +34,7 @@ final class ImportedRows implements FrozenRows {
     private long[] sorted;
     private int[] sources;
 
-    ImportedRows(KeyedParameter parameter, Safetensors head, Arena arena) {
+    ImportedRows(KeyedParameter parameter, Safetensors head, ImportMemory.Claim memory, Arena arena) {
         this.parameter = parameter;
         Safetensors.Tensor ids = tensor(head, parameter.keysName());
         if (ids.element() != Safetensors.Element.I64
@@ -55,6 +56,8 @@ final class ImportedRows implements FrozenRows {
         if (count > countMax) {
             throw invalid("This gateway can import %d keys for '%s', not %d", countMax, ids.name(), count);
         }
+        memory.addOnHeap(count * HEAP_BYTES_PER_KEY);
+        memory.addOutsideHeap(count * Float.BYTES * table().width());
         keys = new long[(int) count];
         values = Matrix.allocate(arena, keys.length, table().width());
     }

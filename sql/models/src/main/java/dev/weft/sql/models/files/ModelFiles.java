@@ -4,6 +4,7 @@ import static dev.weft.training.model.ModelException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.executor.NodeMemory;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
@@ -34,9 +35,24 @@ import java.util.Optional;
  * PUT /weft/models/v1/safetensors?model=NAME
  * </pre>
  */
-public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access)
-        implements Extension, WebService {
+public final class ModelFiles implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Feeds feeds;
+    private final Scorers scorers;
+    private final Access access;
+    private final ImportMemory importMemory;
+
+    public ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access, NodeMemory memory) {
+        this.cluster = cluster;
+        this.store = store;
+        this.feeds = feeds;
+        this.scorers = scorers;
+        this.access = access;
+        this.importMemory = new ImportMemory(memory);
+    }
 
     @Override
     public List<WebService> webServices() {
@@ -105,13 +121,14 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Scorers 
     }
 
     private Response upload(Request request) throws IOException {
-        try (PinnedSnapshot pin = store.pin()) {
+        try (PinnedSnapshot pin = store.pin();
+                ImportMemory.Claim memory = importMemory.open(request.user())) {
             Permissions permissions = access.permissions(request.user(), pin.snapshot());
             Model model = modelOf(request, permissions);
             Securable object = new Securable.Model(model.name());
             Permissions.require(
                     permissions.manages(object) && permissions.seesSourceOf(model), "import into " + object);
-            Version version = new ModelImport(cluster, store, feeds).run(pin, model, request.body());
+            Version version = new ModelImport(cluster, store, feeds, memory).run(pin, model, request.body());
             return new Response("text/plain", version.fingerprint().getBytes(UTF_8));
         }
     }

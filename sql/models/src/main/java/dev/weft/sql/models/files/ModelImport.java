@@ -2,8 +2,10 @@ package dev.weft.sql.models.files;
 
 import static dev.weft.training.model.ModelException.invalid;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
@@ -30,10 +32,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Makes a safetensors file version 0 of a model that has no version yet. */
-record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
+record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.Claim memory) {
+    /** An encoding has eight tokens for each input, so this is a quarter of a million inputs with the smallest heap. */
+    private static final long ENCODING_TOKENS_MAX = Heap.BYTES / 256;
+
     Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
         ModelChanges.requireUntrained(pin.snapshot(), before);
-        Safetensors head = Safetensors.read(file);
+        Safetensors head = Safetensors.read(file, memory::addOnHeap);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
@@ -52,13 +57,19 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
         }
     }
 
-    private static Optional<Encoding> encodingIn(Safetensors head) {
+    private static Optional<Encoding> encodingIn(Safetensors head) throws IOException {
         String format = head.metadata().getOrDefault(ModelExport.FORMAT_KEY, ModelExport.FORMAT);
         if (!format.equals(ModelExport.FORMAT)) {
             throw invalid("This file is in Weft's format %s, which needs a newer Weft", format);
         }
-        return Optional.ofNullable(head.metadata().get(ModelExport.ENCODING_KEY))
-                .map(json -> Json.read(json, Encoding.class));
+        String json = head.metadata().get(ModelExport.ENCODING_KEY);
+        if (json == null) {
+            return Optional.empty();
+        }
+        try (JsonParser tokens = Json.MAPPER.createParser(json)) {
+            Safetensors.requireFewTokens(tokens, ENCODING_TOKENS_MAX);
+        }
+        return Optional.of(Json.read(json, Encoding.class));
     }
 
     /**
@@ -78,7 +89,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
         try (var writer = new VersionWriter(store, lease, new BlockShape(block, block));
                 Arena arena = Arena.ofConfined()) {
             List<ImportedRows> keyed = KeyedParameter.allOf(model).stream()
-                    .map(parameter -> new ImportedRows(parameter, head, arena))
+                    .map(parameter -> new ImportedRows(parameter, head, memory, arena))
                     .toList();
             Map<Safetensors.Tensor, Parameter> matched = match(
                     head.tensors().stream()

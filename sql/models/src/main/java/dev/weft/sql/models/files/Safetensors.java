@@ -3,8 +3,10 @@ package dev.weft.sql.models.files;
 import static dev.weft.training.model.ModelException.invalid;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
 import dev.weft.tensor.Matrix;
 import java.io.IOException;
@@ -16,12 +18,23 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 
 /** The head of a safetensors file. The tensors' elements follow it without gaps, row by row, in this order. */
 record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
     private static final String METADATA = "__metadata__";
-    private static final int HEADER_BYTES_MAX = 16 << 20;
+
+    /** The format's own limit. */
+    private static final long HEADER_BYTES_MAX = 100_000_000;
+
+    /** What a header takes on the heap for each of its bytes while it is read, if it is one long text, such as an encoding. */
+    private static final int HEAP_BYTES_PER_BYTE = 5;
+
+    /** And for each of its tokens, of which it may have enough for twenty thousand tensors with the smallest heap. */
+    private static final int HEAP_BYTES_PER_TOKEN = 50;
+
+    private static final long TOKENS_MAX = Heap.BYTES / 2000;
 
     enum Element {
         /** This type is used only for the ids of keys. */
@@ -56,15 +69,19 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
         }
     }
 
-    static Safetensors read(InputStream in) throws IOException {
+    static Safetensors read(InputStream in, LongConsumer claimHeapBytes) throws IOException {
         long length = readFully(in, Long.BYTES).getLong();
         if (length < 2 || length > HEADER_BYTES_MAX) {
             throw invalid("This is not a safetensors file");
         }
         List<Tensor> tensors = new ArrayList<>();
         Map<String, String> metadata = new HashMap<>();
-        for (var entry :
-                Json.MAPPER.readTree(readFully(in, (int) length).array()).properties()) {
+        claimHeapBytes.accept(length * HEAP_BYTES_PER_BYTE + Math.min(length, TOKENS_MAX) * HEAP_BYTES_PER_TOKEN);
+        byte[] header = readFully(in, (int) length).array();
+        try (JsonParser tokens = Json.MAPPER.createParser(header)) {
+            requireFewTokens(tokens, TOKENS_MAX);
+        }
+        for (var entry : Json.MAPPER.readTree(header).properties()) {
             if (entry.getKey().equals(METADATA)) {
                 entry.getValue().forEachEntry((key, value) -> metadata.put(key, value.asText()));
             } else {
@@ -80,6 +97,15 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
             end += tensor.bytes();
         }
         return new Safetensors(tensors, metadata);
+    }
+
+    /** Goes through some JSON before it is read into objects, which can take thirty times its size. */
+    static void requireFewTokens(JsonParser json, long tokensMax) throws IOException {
+        for (long tokens = 0; json.nextToken() != null; tokens++) {
+            if (tokens > tokensMax) {
+                throw invalid("The file's header has more parts than this gateway's memory limit allows");
+            }
+        }
     }
 
     /** Encodes the head. It is padded, so that a reader who maps the file finds the elements aligned. */

@@ -9,6 +9,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.FeedException;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 
 /** Runs a model's query for training, always at its frozen tables and its recorded time. */
 final class SourceDatabase implements SourceEngine {
+    private static final int VOCABULARY_CHARACTERS_MAX = 8_000_000;
     private static final Logger LOG = Logger.get(SourceDatabase.class);
 
     /**
@@ -225,12 +227,20 @@ final class SourceDatabase implements SourceEngine {
                 ? "rtrim(CAST(bag.term AS varchar))"
                 : "CAST(bag.term AS varchar)";
         String labelled = roles.label() < 0 ? "true" : isKnown(roles.columns().get(roles.label()));
-        return counts(source, """
-                SELECT %s, count(*) FROM (
+        // Values beyond the limit on characters come back as NULL, so that they never reach this node's heap.
+        Map<String, Long> counts = counts(source, """
+                SELECT IF(sum(length(term)) OVER (ORDER BY uses DESC, term) <= %d, term), uses FROM (
+                SELECT %s AS term, count(*) AS uses FROM (
                 %s
                 ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
-                WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d
-                """.formatted(text, source.query().sql(), names, terms, labelled, limit));
+                WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d)
+                """.formatted(VOCABULARY_CHARACTERS_MAX, text, source.query().sql(), names, terms, labelled, limit));
+        if (counts.containsKey(null)) {
+            throw new EncodingException(
+                    "The common values of column '%s' have over %d characters in all; name it in embed, or leave it out"
+                            .formatted(column.name(), VOCABULARY_CHARACTERS_MAX));
+        }
+        return counts;
     }
 
     private static String isKnown(SourceColumn label) {

@@ -198,10 +198,13 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
             return rowsDoneOfPage == 0 ? usedInputAndProduced(result) : produced(result);
         }
 
+        /** Embeds the first rows of a slice, which are all of them unless their bags are large. */
         private Page embed(Page slice) {
             vectors = vectors == null ? scorers.vectorsOf(request.subject()) : vectors;
-            int rows = slice.getPositionCount();
             Cells cells = input.rows(slice).column(0);
+            int rows = KeyEncoder.rowsToEncodeAtOnce(
+                    request.feature().bag() ? List.of(cells) : List.of(),
+                    IntStream.range(0, slice.getPositionCount()).toArray());
             BlockBuilder embeddings = VECTOR.createBlockBuilder(null, rows);
             BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
             try (Arena arena = Arena.ofConfined()) {

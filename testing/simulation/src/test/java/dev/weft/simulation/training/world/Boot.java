@@ -15,6 +15,7 @@ import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.executor.NodeMemory;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.machine.SimulatedProcess;
 import dev.weft.store.node.StoreNode;
@@ -71,7 +72,7 @@ public final class Boot extends SimulatedProcess {
                 new ToyValidator(store),
                 () -> new ToyEngine(world, this),
                 1,
-                TRAINING_BYTES);
+                new NodeMemory(TRAINING_BYTES));
     }
 
     private void joinCluster() {

@@ -1,0 +1,116 @@
+package dev.weft.executor;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * One node's budget of memory outside the heap, which all its runs share, together with whoever needs much of it for a moment.
+ * A run holds what was booked for it, or what it has touched if that is more. The rows of keyed tables grow beyond any booking, so
+ * they ask here first.
+ */
+public final class NodeMemory {
+    private final long budgetBytes;
+    private final Set<Account> accounts = new HashSet<>();
+    private long lentBytes;
+
+    /** Memory that goes back to the node when this is closed. */
+    public interface Loan extends AutoCloseable {
+        Loan NOTHING = () -> {};
+
+        @Override
+        void close();
+    }
+
+    public NodeMemory(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    public long budgetBytes() {
+        return budgetBytes;
+    }
+
+    /** Opens the account of a run. The caller has seen to it that the booking fits. */
+    public synchronized Account open(long bookedBytes) {
+        Account account = new Account(bookedBytes);
+        accounts.add(account);
+        return account;
+    }
+
+    /** Lends memory that no run holds. It waits for earlier loans to come back, but not for runs, which take hours. */
+    public synchronized Optional<Loan> borrow(long bytes, Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (bytes > freeBytes()) {
+            if (bytes > freeBytes() + lentBytes || deadline - System.nanoTime() <= 0) {
+                return Optional.empty();
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+        lentBytes += bytes;
+        return Optional.of(() -> takeBack(bytes));
+    }
+
+    private synchronized void takeBack(long bytes) {
+        lentBytes -= bytes;
+        notifyAll();
+    }
+
+    private long freeBytes() {
+        return budgetBytes - lentBytes - accounts.stream().mapToLong(Account::heldBytes).sum();
+    }
+
+    /** What one run holds. */
+    public final class Account implements AutoCloseable {
+        private volatile long bookedBytes;
+        private volatile LongSupplier touchedBytes = () -> 0;
+        private long rowBytes;
+
+        private Account(long bookedBytes) {
+            this.bookedBytes = bookedBytes;
+        }
+
+        public void rebook(long bytes) {
+            bookedBytes = bytes;
+        }
+
+        /** Names what tells how much memory the run has ever touched. */
+        public void measureBy(LongSupplier touched) {
+            touchedBytes = touched;
+        }
+
+        public long heldBytes() {
+            return Math.max(bookedBytes, touchedBytes.getAsLong());
+        }
+
+        /**
+         * Whether the run may keep more rows in memory. It may within its booking. Beyond that it may while the node has room,
+         * and all runs' rows together leave a third of the budget to the jobs that are yet to come.
+         */
+        public boolean takeForRows(long bytes) {
+            synchronized (NodeMemory.this) {
+                long allRowBytes = accounts.stream().mapToLong(account -> account.rowBytes).sum();
+                boolean allowed = touchedBytes.getAsLong() + bytes <= bookedBytes
+                        || bytes <= freeBytes() && allRowBytes + bytes <= budgetBytes / 3 * 2;
+                rowBytes += allowed ? bytes : 0;
+                return allowed;
+            }
+        }
+
+        public void giveBackOfRows(long bytes) {
+            synchronized (NodeMemory.this) {
+                rowBytes -= bytes;
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (NodeMemory.this) {
+                accounts.remove(this);
+                NodeMemory.this.notifyAll();
+            }
+        }
+    }
+}

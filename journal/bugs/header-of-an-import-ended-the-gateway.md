@@ -1,0 +1,15 @@
+# One import with a header of millions of objects ended the gateway
+
+- **Area:** limits
+- **Class:** CRASH
+- **State:** fixed
+- **Reproduction:** G19, which holds now
+- **Test:** `FullHeapTest.aHeaderOfMillionsOfObjectsIsNotReadIntoATree`
+
+**How it showed.** A header of 16 MB with five million empty objects filled the heap.
+
+**Cause.** It was read into a tree in one call, outside every account. Vectors of keys took up to 1 GB outside the heap for each table, on the word of the header.
+
+**Fix.** The tokens of a header, and of the encoding within it, are counted before either is read into objects. `ImportMemory` has each import claim its heap first: a quarter for a user and three eighths in all. Vectors are borrowed from `NodeMemory`.
+
+**Cost.** An import can be told to try again while other large ones run, and its vectors must fit in the gateway's free training memory. The limit on a header now goes by the heap, and is 22 MB with the smallest.

@@ -1,0 +1,160 @@
+package dev.weft.acceptance.analysts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Honest statements over long texts, large bags and wide rows, on the smallest heaps. */
+final class WideValuesTest {
+    private static final long NODE_BYTES = 1536L << 20;
+    private static final String NUMBERS = " FROM TABLE(sequence(1, %d)) t(id)";
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(2).gateways(1).threads(2).memory("1536M").start();
+        sql = cluster.connect();
+    }
+
+    @AfterEach
+    void noNodeWentDown() {
+        List<LocalNode> down = cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
+        cluster.startAll();
+        assertThat(down).isEmpty();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** A filter that passes nothing for a while lets the engine's reader grow its batches to thousands of rows. */
+    @Test
+    void oneRowIsPickedFromWideRowsThatCompressWell() {
+        sql.execute("CREATE TABLE counts AS SELECT id, repeat(id % 2, 10000) || repeat(0, 10000) a" + NUMBERS.formatted(12_000));
+
+        for (String condition : List.of("id = 9000", "id % 20000 = 9000")) {
+            assertThat(sql.column("SELECT cardinality(a) FROM counts WHERE " + condition)).containsExactly(20_000L);
+        }
+    }
+
+    @Test
+    void aLongTextIsJoinedToManyRowsAndStored() {
+        sql.execute("CREATE TABLE document AS SELECT 0 k, rpad('', 200000, 'x') body");
+        sql.execute("CREATE TABLE readers AS SELECT id, 0 k" + NUMBERS.formatted(6000));
+
+        sql.execute("CREATE TABLE copies AS SELECT id, body FROM readers JOIN document USING (k)");
+
+        assertThat(sql.column("SELECT length(body) FROM copies WHERE id % 6000 = 5000")).containsExactly(200_000L);
+    }
+
+    /** The vectors of 512 rows' keys come to 800 MB, though training met only a few of them. */
+    @Test
+    void largeBagsOfKeysAreScoredInPiecesWithTheSameBits() {
+        sql.execute("CREATE TABLE bags AS SELECT id, transform(sequence(1, 200), k -> id % 512 * 200 + k) terms, id % 2 y" + NUMBERS.formatted(1024));
+        sql.execute("""
+                CREATE MODEL bagged WITH (label = 'y', id = 'id', embed = ARRAY['terms'], embedding_size = 2048, hidden = ARRAY[4],
+                    batch_size = 16, optimizer = 'sgd', holdout = 'id > 512') AS SELECT * FROM bags""");
+
+        sql.execute("TRAIN MODEL bagged FOR 1 EPOCH");
+
+        String predict = "SELECT probabilities FROM TABLE(predict('bagged', TABLE(SELECT * FROM bags WHERE %s))) WHERE %s";
+        List<Object> alone = sql.column(predict.formatted("id = 3", "true"));
+        assertThat(sql.column(predict.formatted("id <= 512", "id = 3"))).hasSize(1).isEqualTo(alone);
+        assertThat(sql.longValue("SELECT count(holdout_loss) FROM system.models WHERE model = 'bagged'")).isPositive();
+        sql.execute("DROP MODEL bagged");
+    }
+
+    @Test
+    void aPredictionThatNeedsMoreThanTheNodeIsRefused() {
+        String create = """
+                CREATE OR REPLACE MODEL padded AS SELECT 1e0 * id AS x %s USING RECURSIVE
+                w[0] AS (zero_blocks(1, 1)), w[i:1...] AS (w[i-1] + mean(features[i])),
+                z[i:1...] AS (row_sums(pad_columns(features[i], 0, %d)) + w[i-1]) PREDICT z[i]""";
+        String predict = "SELECT prediction FROM TABLE(predict('padded', TABLE(SELECT 1e0 AS x)))";
+
+        sql.execute(create.formatted(NUMBERS.formatted(100), 3_000_000));
+        sql.execute("TRAIN MODEL padded FOR 1 ITERATION");
+        assertThat(sql.rows(predict)).hasSize(1);
+
+        sql.execute(create.formatted(NUMBERS.formatted(100), 30_000_000));
+        sql.execute("TRAIN MODEL padded FOR 1 ITERATION");
+        assertThatThrownBy(() -> sql.rows(predict)).hasMessageContaining("memory limit");
+    }
+
+    @Test
+    void aColumnOfDocumentsIsEmbeddedOrRefusedButNeverTallied() {
+        String source = "SELECT rpad(CAST(id %% %d AS varchar), %d, 'x') document, id %% 2 y" + NUMBERS.formatted(500);
+
+        sql.execute("CREATE MODEL documents WITH (label = 'y') AS " + source.formatted(250, 900_000));
+        sql.execute("CREATE MODEL few WITH (label = 'y') AS " + source.formatted(3, 60_000));
+        sql.execute("CREATE MODEL counted WITH (label = 'y', max_categories = 10) AS " + source.formatted(250, 60_000));
+
+        assertThatThrownBy(() -> sql.execute("CREATE MODEL refused WITH (label = 'y', max_categories = 250) AS " + source.formatted(250, 60_000)))
+                .hasMessageContaining("name it in embed");
+        assertThatThrownBy(() -> sql.execute("CREATE MODEL refused WITH (label = 'document') AS " + source.formatted(500, 10_000)))
+                .hasMessageContaining("their names are too long");
+    }
+
+    /** A node looks up over ten million keys for one batch. */
+    @Test
+    void aLargeBatchOfLargeBagsTrains() {
+        sql.execute("CREATE TABLE tagged AS SELECT id, transform(sequence(1, 1000), k -> (id + k) % 3000) tags, id % 2 y" + NUMBERS.formatted(2000));
+        sql.execute("""
+                CREATE MODEL tags WITH (label = 'y', id = 'id', embed = ARRAY['tags'], embedding_size = 1, hidden = ARRAY[], batch_size = 24000)
+                AS SELECT * FROM tagged""");
+
+        sql.execute("TRAIN MODEL tags FOR 1 ITERATION");
+
+        assertThat(sql.longValue("SELECT attempt FROM system.jobs WHERE model = 'tags'")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "transform(sequence(1, 1000), k -> 'word' || CAST((id * k + k * k) % 5003 AS varchar))",
+        "rpad(CAST(id AS varchar), 40000, 'x')"
+    })
+    void theImportanceOfLongValuesIsMeasuredOnFewerRows(String body) {
+        sql.execute("CREATE OR REPLACE TABLE bodies AS SELECT " + body + " body, id % 2 y" + NUMBERS.formatted(4200));
+        sql.execute("CREATE OR REPLACE MODEL reader WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM bodies");
+        sql.execute("TRAIN MODEL reader FOR 1 ITERATION");
+
+        assertThat(sql.longValue("SELECT row_count FROM TABLE(feature_importance('reader', TABLE(bodies)))")).isBetween(100L, 2000L);
+    }
+
+    /** Each job is booked for the thousand keys that its source had at first, and then meets 220 MB of them on each node. */
+    @Test
+    void jobsWhoseKeysHaveGrownShareTheNodesMemory() {
+        List<String> models = List.of("first", "second", "third", "fourth");
+        sql.execute("CREATE TABLE orders AS SELECT id customer, id % 2 y" + NUMBERS.formatted(1000));
+        models.forEach(model -> sql.execute("""
+                CREATE MODEL %s_job WITH (label = 'y', embed = ARRAY['customer'], embedding_size = 1024, hidden = ARRAY[], batch_size = 512)
+                AS SELECT * FROM orders""".formatted(model)));
+        sql.execute("INSERT INTO orders SELECT id, id % 2" + NUMBERS.formatted(56_000));
+
+        try {
+            models.forEach(model -> sql.execute(
+                    "TRAIN MODEL %s_job FOR 1000000 ITERATIONS WITH (nodes = 2, commit_every = 1000000, wait = false)".formatted(model)));
+            Await.until(
+                    "all have met every key",
+                    () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL AND iteration > 115") == models.size());
+
+            assertThat(cluster.nodes()).allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(NODE_BYTES * 11 / 10));
+        } finally {
+            models.forEach(model -> sql.execute("STOP TRAINING %s_job".formatted(model)));
+        }
+    }
+}
