@@ -47,4 +47,4 @@ Of 50 hostile queries, each that did not end by itself stopped within 1.6 s of b
 
 ## Not done
 
-A library that is not on the list, or a single instruction such as the hash of a very long text, runs to its end. Planning can be stopped, but is not held to the quota.
+A library that is not on the list, or a single instruction such as the hash of a very long text, runs to its end. Planning can be stopped, and a statement's is held to the quota after two seconds.

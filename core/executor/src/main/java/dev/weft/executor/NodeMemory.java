@@ -59,7 +59,9 @@ public final class NodeMemory {
     }
 
     private long freeBytes() {
-        return budgetBytes - lentBytes - accounts.stream().mapToLong(Account::heldBytes).sum();
+        return budgetBytes
+                - lentBytes
+                - accounts.stream().mapToLong(Account::heldBytes).sum();
     }
 
     /** What one run holds. */
@@ -91,7 +93,8 @@ public final class NodeMemory {
          */
         public boolean takeForRows(long bytes) {
             synchronized (NodeMemory.this) {
-                long allRowBytes = accounts.stream().mapToLong(account -> account.rowBytes).sum();
+                long allRowBytes =
+                        accounts.stream().mapToLong(account -> account.rowBytes).sum();
                 boolean allowed = touchedBytes.getAsLong() + bytes <= bookedBytes
                         || bytes <= freeBytes() && allRowBytes + bytes <= budgetBytes / 3 * 2;
                 rowBytes += allowed ? bytes : 0;

@@ -57,12 +57,14 @@ record EarlyIterations(Program program, long firstIteration) {
 
     /** The first iteration of each step that has a larger matrix than a typical iteration has, and one that matters. */
     private long[] suspects(List<Machine> machines) {
-        long smallestBudget = machines.stream().mapToLong(Machine::memoryBytes).min().orElse(0);
+        long smallestBudget =
+                machines.stream().mapToLong(Machine::memoryBytes).min().orElse(0);
         long harmless = Math.max(
                 smallestBudget / HARMLESS_SHARE / Float.BYTES, elementsOfLargest(program.step(program.steadyFrom())));
         return LongStream.range(firstIteration, program.steadyFrom())
                 .limit(ITERATIONS_MAX)
-                .filter(iteration -> iteration == firstIteration || program.step(iteration) != program.step(iteration - 1))
+                .filter(iteration ->
+                        iteration == firstIteration || program.step(iteration) != program.step(iteration - 1))
                 .filter(iteration -> elementsOfLargest(program.step(iteration)) > harmless)
                 .toArray();
     }

@@ -13,10 +13,14 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Ends the process if its heap is ever truly full, since any thread may then have failed half way through anything.
+ *
+ * <p>A heap that is only nearly full has failed nobody yet. If it stays so, the clients' statements are failed first, and the process
+ * ends only if that does not help.
  *
  * <p>The JVM's own {@code ExitOnOutOfMemoryError} would also end it when a query asks for one huge array. That leaves
  * the heap as it was, and should fail only the query.
@@ -32,6 +36,10 @@ final class FullHeapExit {
 
     private static final long THRASHING_BYTES = Runtime.getRuntime().maxMemory() * 90 / 100;
     private static final int THRASHING_COLLECTIONS = 10;
+
+    /** How long the statements that were failed get to let go of their memory. */
+    private static final long RELIEF_NANOS = Duration.ofSeconds(5).toNanos();
+
     private static final long PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
     private static final FileOutputStream STANDARD_ERROR = new FileOutputStream(FileDescriptor.err);
@@ -46,7 +54,24 @@ final class FullHeapExit {
     /** These threads plan one statement each, and have already failed that statement when they pass an error on. */
     private static final List<String> STATEMENT_THREADS = List.of("query-execution", "dispatcher-query");
 
+    private static final Semaphore RELIEF_WANTED = new Semaphore(0);
+
     private FullHeapExit() {}
+
+    /** Names what frees the memory that the node can do without. Its thread is started now, since a full heap is no time for that. */
+    static void firstTry(Runnable freeMemory) {
+        Thread.ofPlatform().daemon().name("heap-relief").start(() -> {
+            while (true) {
+                RELIEF_WANTED.acquireUninterruptibly();
+                try {
+                    freeMemory.run();
+                    LOG.warn("The heap stayed nearly full, so all clients' statements were failed");
+                } catch (RuntimeException e) {
+                    LOG.error(e, "Could not fail the clients' statements");
+                }
+            }
+        });
+    }
 
     static void endsTheProcess() {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
@@ -80,12 +105,28 @@ final class FullHeapExit {
      */
     private static void watchForThrashing(GarbageCollectorMXBean collector) {
         Runtime runtime = Runtime.getRuntime();
-        for (long whenThereWasRoom = 0; ; LockSupport.parkNanos(PERIOD_NANOS)) {
+        long whenThereWasRoom = 0;
+        long whenNotFull = 0;
+        boolean relieving = false;
+        long reliefEndsNanos = 0;
+        for (; ; LockSupport.parkNanos(PERIOD_NANOS)) {
             long collections = collector.getCollectionCount();
-            if (runtime.totalMemory() - runtime.freeMemory() < THRASHING_BYTES) {
+            long used = runtime.totalMemory() - runtime.freeMemory();
+            whenNotFull = used > FULL_BYTES ? whenNotFull : collections;
+            if (collections - whenNotFull > THRASHING_COLLECTIONS) {
+                exit();
+            } else if (used < THRASHING_BYTES) {
+                whenThereWasRoom = collections;
+                relieving = false;
+            } else if (relieving && System.nanoTime() - reliefEndsNanos < 0) {
                 whenThereWasRoom = collections;
             } else if (collections - whenThereWasRoom > THRASHING_COLLECTIONS) {
-                exit();
+                if (relieving) {
+                    exit();
+                }
+                RELIEF_WANTED.release();
+                relieving = true;
+                reliefEndsNanos = System.nanoTime() + RELIEF_NANOS;
             }
         }
     }

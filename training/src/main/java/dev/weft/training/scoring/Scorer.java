@@ -33,7 +33,6 @@ public final class Scorer {
     /** What each of the few scoring threads may take without asking. A pass that needs more borrows it from the node. */
     private static final long PASS_BYTES_FREE = 32L << 20;
 
-
     /**
      * The work in one slice, as rows times bytes of weights. Each byte takes half an operation, so this is some tens of
      * milliseconds.
@@ -63,7 +62,13 @@ public final class Scorer {
     private volatile Optional<Boolean> logits;
 
     /** @param standardNetwork whether the program is that, whose classifiers predict probabilities */
-    Scorer(Program program, boolean standardNetwork, long version, Encoding encoding, NodeMemory memory, Function<ForwardPass, VersionWeights> weights) {
+    Scorer(
+            Program program,
+            boolean standardNetwork,
+            long version,
+            Encoding encoding,
+            NodeMemory memory,
+            Function<ForwardPass, VersionWeights> weights) {
         this.program = program;
         this.version = version;
         this.encoding = encoding;
@@ -150,7 +155,8 @@ public final class Scorer {
         boolean ofLogits = rows.length > 0 && predictsLogits();
         if (rows.length > chunkRows && encoder.rowsToEncodeAtOnce(rowPage, rows) == rows.length) {
             for (Operator.Lookup lookup : forward(chunkRows).lookups()) {
-                weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+                weights.vectors()
+                        .prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
             }
         }
         for (int first = 0; first < rows.length; ) {

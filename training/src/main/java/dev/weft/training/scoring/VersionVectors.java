@@ -41,7 +41,8 @@ public final class VersionVectors {
             SparseRows.Distinct distinct = piece.distinct(Span.of(piece.rows()));
             try (Arena arena = Arena.ofConfined()) {
                 Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());
-                stored.read(new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
+                stored.read(
+                        new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
                 SparseProducts.addProduct(piece, distinct.positions(), vectors, out);
             }
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.executor.NodeMemory;
 import dev.weft.store.Store;
 import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.model.Model;
@@ -40,7 +41,7 @@ final class ScorersTest {
                 new Model("m", "id", Instant.EPOCH, null, null),
                 new Version(1, Instant.EPOCH, "bits", 2, 0, Optional.empty(), 1, null));
         try (ClusterNode node = new MemoryCluster().addNode();
-                Scorers scorers = new Scorers(node, store, 1, 1 << 20)) {
+                Scorers scorers = new Scorers(node, store, 1, 1 << 20, new NodeMemory(0))) {
             Thread first = Thread.ofPlatform().start(new FutureTask<>(() -> scorers.of(subject)));
             reading.acquire();
             var scoring = new FutureTask<>(() -> scorers.of(subject));

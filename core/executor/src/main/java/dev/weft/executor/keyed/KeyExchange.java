@@ -87,7 +87,8 @@ public final class KeyExchange {
         this.tables = spec.program().keyedTables();
         long stateBytes =
                 tables.isEmpty() ? 0 : ArithmeticProfile.of(spec.program()).stateBytes();
-        RowMemory memory = new RowMemory(pool, spec.account(), KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
+        RowMemory memory = new RowMemory(
+                pool, spec.account(), KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
         for (KeyedTable table : tables) {
             servers.add(new ShardServer(
                     this, table, new Shard(table, bucketsOf(spec.self()), memory), pool, spec.fromVersion()));
@@ -204,7 +205,9 @@ public final class KeyExchange {
         long[] all = new long[some.length + others.length];
         int count = 0;
         for (int one = 0, other = 0; one < some.length || other < others.length; count++) {
-            all[count] = other == others.length || one < some.length && some[one] <= others[other] ? some[one] : others[other];
+            all[count] = other == others.length || one < some.length && some[one] <= others[other]
+                    ? some[one]
+                    : others[other];
             one += one < some.length && some[one] == all[count] ? 1 : 0;
             other += other < others.length && others[other] == all[count] ? 1 : 0;
         }
@@ -296,7 +299,10 @@ public final class KeyExchange {
         for (Summands summands : blocks) {
             long[] keys = summands.distinct().keys();
             keysMax = Math.max(keysMax, keys.length);
-            Arrays.setAll(counts, owner -> counts[owner] + KeyBuckets.among(keys, bucketsOf(owner)).length());
+            Arrays.setAll(
+                    counts,
+                    owner -> counts[owner]
+                            + KeyBuckets.among(keys, bucketsOf(owner)).length());
         }
         Arrays.stream(counts).forEach(addMessage);
         PooledMatrix scratch = PooledMatrix.allocate(pool, Rect.of(keysMax, width));
@@ -304,7 +310,8 @@ public final class KeyExchange {
         for (Summands summands : blocks) {
             SparseRows.Distinct distinct = summands.distinct();
             Matrix sums = scratch.matrix().window(Rect.of(distinct.keys().length, width));
-            SparseProducts.multiplyTransposed(summands.input(), summands.block(), distinct.positions(), summands.values(), sums);
+            SparseProducts.multiplyTransposed(
+                    summands.input(), summands.block(), distinct.positions(), summands.values(), sums);
             for (int owner = 0; owner < filled.length; owner++) {
                 Span owned = KeyBuckets.among(distinct.keys(), bucketsOf(owner));
                 messages.get(owner).putKeys(filled[owner], distinct.keys(), owned);

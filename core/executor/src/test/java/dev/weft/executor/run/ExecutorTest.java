@@ -270,7 +270,12 @@ final class ExecutorTest {
         Program program = keyedProgram(2, KeyedRehearsal.FIRST_LARGE_BAG + 1200, 1);
         Rehearsal rehearsal = new Rehearsal(program, 2);
 
-        Layout layout = Planner.plan(program, Geometry.parse("nodes = 1"), List.of(new Machine(1e11, 1, 1L << 30)), LinkCosts.LOOPBACK).layout();
+        Layout layout = Planner.plan(
+                        program,
+                        Geometry.parse("nodes = 1"),
+                        List.of(new Machine(1e11, 1, 1L << 30)),
+                        LinkCosts.LOOPBACK)
+                .layout();
 
         assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
     }

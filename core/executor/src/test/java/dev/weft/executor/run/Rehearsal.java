@@ -138,7 +138,16 @@ final class Rehearsal {
             for (int node = 0; node < layout.nodeCount(); node++) {
                 long budget = budgets.applyAsLong(node);
                 RunSpec spec = new RunSpec(
-                        id, program, layout, node, peers, fromVersion, threads, budget, new NodeMemory(budget).open(budget), true);
+                        id,
+                        program,
+                        layout,
+                        node,
+                        peers,
+                        fromVersion,
+                        threads,
+                        budget,
+                        new NodeMemory(budget).open(budget),
+                        true);
                 runs.add(executors.get(node).start(spec, recorder));
                 List.of(retilings).forEach(runs.getLast()::retile);
                 runs.getLast()

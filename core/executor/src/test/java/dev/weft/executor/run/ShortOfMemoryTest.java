@@ -185,7 +185,8 @@ final class ShortOfMemoryTest {
                 .hasMessageContaining("one operation of iteration 0");
         Planner.requireFitFrom(1, program, any, machines(2, small), LinkCosts.LOOPBACK);
 
-        Layout layout = Planner.planFrom(0, program, any, machines(2, enough), LinkCosts.LOOPBACK).layout();
+        Layout layout = Planner.planFrom(0, program, any, machines(2, enough), LinkCosts.LOOPBACK)
+                .layout();
         Rehearsal rehearsal = new Rehearsal(program, 1);
         assertThat(rehearsal.run(layout, -1, 1, _ -> enough, scratch)).isEqualTo(rehearsal.expected(-1));
     }

@@ -62,7 +62,8 @@ final class SpillPlanner {
     /** The most that the node holds at once. That is over the budget if not enough could be given up. */
     long peakBytes() {
         long floor = shed.isEmpty() ? 0 : memoryTimeline.bytesOfLargestTask();
-        return MemoryTimeline.withWaste(Math.max(floor, Arrays.stream(bytes).max().orElseThrow()));
+        return MemoryTimeline.withWaste(
+                Math.max(floor, Arrays.stream(bytes).max().orElseThrow()));
     }
 
     List<MemorySaving> savings() {

@@ -22,6 +22,9 @@ public final class Checkpoint {
 
     private static final int OTHER_ROUNDS = 1 << 10;
 
+    /** And one in so many while the {@link HeapAlarm} is raised. When the heap is nearly full, each round may be its last. */
+    private static final int ALARMED_ROUNDS = 1 << 4;
+
     /** Other queries may be waiting for a cache's entry, so its loader may finish. One that takes longer is of no use to them. */
     private static final long LOADING_NANOS_MAX = MILLISECONDS.toNanos(300);
 
@@ -45,19 +48,28 @@ public final class Checkpoint {
 
     public static void install(Inspector installed) {
         inspector = installed;
+        HeapAlarm.startWatching();
     }
 
     /** Stops or pauses the current thread if it should. This is for a caller that knows that doing so is safe. */
     public static void pass() {
         Thread thread = Thread.currentThread();
         if (thread.isInterrupted()) {
-            throw new CancellationException("The query has ended");
+            throw Stops.remember(new CancellationException("The query has ended"));
         }
         if (!(thread instanceof TurnThread turn)) {
-            inspector.inspect().ifPresent(Runnable::run);
+            inspector.inspect().ifPresent(Checkpoint::carryOut);
         } else if (turn.pause instanceof Runnable pause) {
             pause.run();
-            inspector.inspect().ifPresent(Runnable::run);
+            inspector.inspect().ifPresent(Checkpoint::carryOut);
+        }
+    }
+
+    private static void carryOut(Runnable duty) {
+        try {
+            duty.run();
+        } catch (RuntimeException reason) {
+            throw Stops.remember(reason);
         }
     }
 
@@ -67,10 +79,13 @@ public final class Checkpoint {
      */
     public static void passIfSafe() {
         Thread thread = Thread.currentThread();
+        HeapAlarm.Level level = HeapAlarm.level();
+        boolean calm = level == HeapAlarm.Level.CALM;
         if (thread.isInterrupted()
+                || level == HeapAlarm.Level.HIGH
                 || (thread instanceof TurnThread turn
-                        ? turn.pause != null || (++turn.rounds & TURN_ROUNDS - 1) == 0
-                        : (ThreadLocalRandom.current().nextInt() & OTHER_ROUNDS - 1) == 0)) {
+                        ? turn.pause != null || (++turn.rounds & (calm ? TURN_ROUNDS : ALARMED_ROUNDS) - 1) == 0
+                        : (ThreadLocalRandom.current().nextInt() & (calm ? OTHER_ROUNDS : ALARMED_ROUNDS) - 1) == 0)) {
             passSlowly(thread);
         }
     }
@@ -90,7 +105,7 @@ public final class Checkpoint {
         long now = System.nanoTime();
         long since = unsafe != null && now - unsafe.lastNanos() < SERIES_GAP_NANOS_MAX ? unsafe.firstNanos() : now;
         if (isSafe(stack) && (now - since > LOADING_NANOS_MAX || stack.stream().noneMatch(Checkpoint::isOfCache))) {
-            duty.get().run();
+            carryOut(duty.get());
         } else {
             UNSAFE.set(new Unsafe(since, now));
         }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The checkpoints in the loops over rows and bytes, where even a few loads can be a third of a query's work. They are switched
- * off, and the compiler leaves them out, until a thread fails to reach any other checkpoint. The JVM then compiles those loops
+ * off, and the compiler leaves them out, until a thread fails to reach any other checkpoint, or the {@link HeapAlarm} is raised. The JVM then compiles those loops
  * again, also the ones that are running.
  */
 public final class HotLoops {
@@ -25,7 +25,7 @@ public final class HotLoops {
     }
 
     /** Switches the checkpoints on for a minute, so that no client can keep the compiler busy. */
-    public static synchronized void switchOn() {
+    public static synchronized void switchOn(String reason) {
         if (SWITCH.getTarget() != OFF) {
             return;
         }
@@ -35,9 +35,7 @@ public final class HotLoops {
             throw new AssertionError(e);
         }
         System.getLogger(HotLoops.class.getName())
-                .log(
-                        System.Logger.Level.INFO,
-                        "A query has run long without a checkpoint, so all loops get them for a minute");
+                .log(System.Logger.Level.INFO, reason + ", so all loops get checkpoints for a minute");
         CompletableFuture.delayedExecutor(1, MINUTES).execute(HotLoops::switchOff);
     }
 

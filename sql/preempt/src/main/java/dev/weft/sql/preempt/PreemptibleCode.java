@@ -29,7 +29,8 @@ final class PreemptibleCode {
             "io.trino.spi.type.",
             "java.math.",
             "java.util.regex.",
-            "jdk.internal.icu.");
+            "jdk.internal.icu.",
+            "org.apache.commons.math3.");
 
     /** These loop over rows or bytes, a few instructions at a time, except for those in the next list. */
     private static final List<String> HOT = List.of(

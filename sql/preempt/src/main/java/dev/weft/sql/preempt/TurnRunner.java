@@ -125,7 +125,7 @@ public final class TurnRunner {
             if (thread.pause != null
                     && THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos
                             > (thread.isInterrupted() ? OVERRUN_CPU_NANOS : HEEDLESS_CPU_NANOS)) {
-                HotLoops.switchOn();
+                HotLoops.switchOn("A query has run long without a checkpoint");
             }
             SLICE_END.execute(this::watch);
         }

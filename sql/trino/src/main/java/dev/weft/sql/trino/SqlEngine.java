@@ -20,6 +20,7 @@ import dev.weft.sql.tables.connector.scope.SettleWrites;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AnalysisSize;
+import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.attach.CatalogStatements;
 import dev.weft.sql.trino.attach.Credentials;
@@ -28,6 +29,7 @@ import dev.weft.sql.trino.command.CommandFunction;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.guard.SessionProperties;
 import dev.weft.sql.trino.guard.SystemGuard;
+import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.CompiledExpressions;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
@@ -184,6 +186,16 @@ public final class SqlEngine implements AutoCloseable {
     /** Runs the system's own queries. It exists only on a gateway. */
     public InternalQueries queries() {
         return part(GatewayQueries.class);
+    }
+
+    /** Fails every statement of a client that is being planned or run here, to free what they hold. */
+    public void stopClients() {
+        if (part(ClusterNode.class).self().gateway()) {
+            part(DispatchManager.class).getQueryTracker().getAllQueries().stream()
+                    .filter(query -> !query.isDone() && !QueryOrigin.isSystem(query.getSession()))
+                    .forEach(query -> query.fail(HeapGuard.crowdedOut()));
+        }
+        part(HeapGuard.class).stopClients();
     }
 
     /** Counts the statements of this node, which must be a gateway. */

@@ -87,6 +87,8 @@ final class TrinoConfig {
         // BoundedSpills decides how much of the disk may be used.
         set("spiller-max-used-space-threshold", 1.0);
         set("task.info.max-age", "1m");
+        // Each new constant in a statement is a new class. Trino's caches of 10,000 would grow all night.
+        set("compiler.expression-cache-size", 1000);
     }
 
     private void failures() {
@@ -111,12 +113,10 @@ final class TrinoConfig {
 
     private void gateway(int cores, long heapBytes) {
         set("catalog.store", "memory");
-        // Catalogs are rarely dropped, so a dropped one is left on the workers until they restart.
+        // Each node shuts down its own unused connectors.
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");
-        // Each new constant in a statement is a new class. Trino's caches of 10,000 would grow all night.
-        set("compiler.expression-cache-size", 1000);
         set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
         set("query.client.timeout", "2m");
         // Prepared statements travel in headers, compressed. Trino allows 2 MB, which a few hundred connections make a

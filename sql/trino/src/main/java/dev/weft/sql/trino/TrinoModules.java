@@ -30,8 +30,10 @@ import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.AssignmentAnalyzers;
 import dev.weft.sql.trino.attach.AttachedCatalogManager;
+import dev.weft.sql.trino.attach.AttachedConnectors;
 import dev.weft.sql.trino.attach.CredentialFilter;
 import dev.weft.sql.trino.attach.Credentials;
+import dev.weft.sql.trino.attach.WorkerCatalogs;
 import dev.weft.sql.trino.audit.AuditedRequests;
 import dev.weft.sql.trino.audit.AuditedStatements;
 import dev.weft.sql.trino.audit.FailedStatements;
@@ -62,7 +64,6 @@ import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.TaskModule;
-import dev.weft.sql.trino.web.BoundedPreparedStatements;
 import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RefusedRequests;
@@ -80,6 +81,7 @@ import io.airlift.tracing.TracingModule;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
+import io.trino.connector.WorkerDynamicCatalogManager;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.dispatcher.DispatchManager;
@@ -105,7 +107,6 @@ import io.trino.server.PrefixObjectNameGeneratorModule;
 import io.trino.server.QuerySessionSupplier;
 import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
-import io.trino.server.protocol.PreparedStatementEncoder;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.spi.NodeVersion;
 import io.trino.spiller.FileSingleStreamSpillerFactory;
@@ -209,9 +210,14 @@ final class TrinoModules {
                 new EventListenerModule(),
                 new ExchangeManagerModule(),
                 new Replacing(new CatalogManagerModule(), binder -> {
+                    binder.bind(AttachedConnectors.class).in(Singleton.class);
                     if (node.self().gateway()) {
                         binder.bind(CoordinatorDynamicCatalogManager.class)
                                 .to(AttachedCatalogManager.class)
+                                .in(Singleton.class);
+                    } else {
+                        binder.bind(WorkerDynamicCatalogManager.class)
+                                .to(WorkerCatalogs.class)
                                 .in(Singleton.class);
                     }
                 }),
@@ -267,9 +273,6 @@ final class TrinoModules {
                 .annotatedWith(ForQueryExecution.class)
                 .toInstance(Executors.newCachedThreadPool(
                         Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
-        binder.bind(PreparedStatementEncoder.class)
-                .to(BoundedPreparedStatements.class)
-                .in(Singleton.class);
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

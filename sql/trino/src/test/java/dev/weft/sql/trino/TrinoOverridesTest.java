@@ -130,7 +130,7 @@ final class TrinoOverridesTest {
 
     @Test
     void thePageListsAllThatOurCodeReplacesOrReachesInto() throws IOException {
-        List<String> parts = rows("Replaced parts").stream()
+        List<String> parts = Stream.concat(rows("Replaced parts").stream(), rows("Replaced on workers").stream())
                 .map(row -> row.get(0).replaceFirst(".*/", ""))
                 .toList();
         String fields = rows("Private fields").stream()

@@ -180,6 +180,24 @@ final class HostileClientsTest {
         awaitIdleThreads();
     }
 
+    @Test
+    void soIsAConstantThatIsComputedWhileItsStatementIsPlanned() {
+        CompletableFuture<String> spinning = outcome(
+                "planner",
+                "SELECT reduce(sequence(1, 9999), 0e0, (s, x) -> reduce(sequence(1, 9999), s,"
+                        + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)");
+        Await.until(
+                "it is paused",
+                () -> Stream.of(cluster.node(0).threadDump().split("\n\n"))
+                        .anyMatch(thread -> thread.contains("TIMED_WAITING") && thread.contains("keepToQuota")));
+
+        running("user = 'planner'")
+                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+
+        assertThat(spinning.join()).contains("Enough");
+        awaitIdleThreads();
+    }
+
     /** These are spelled out while their task is planned, where Trino counts no memory. */
     @ParameterizedTest
     @ValueSource(strings = {"PERMUTE(A, B, C, D, E, F, G, H, I, J, K, L)", "A{2000000000}"})

@@ -180,7 +180,7 @@ final class HungryQueriesTest {
                 .hasMessageContaining("The program is too large: unrolled, it takes about");
     }
 
-    /** The gateway plans a typical iteration, so only the nodes meet the billion tasks of the first. */
+    /** A typical iteration is small, but the first has a billion tasks. */
     @Test
     void anIterationThatWouldFillTheNodesEndsOnlyItsJob() {
         sql.execute("""

@@ -31,7 +31,8 @@ final class WideValuesTest {
 
     @AfterEach
     void noNodeWentDown() {
-        List<LocalNode> down = cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
+        List<LocalNode> down =
+                cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
         cluster.startAll();
         assertThat(down).isEmpty();
     }
@@ -44,10 +45,12 @@ final class WideValuesTest {
     /** A filter that passes nothing for a while lets the engine's reader grow its batches to thousands of rows. */
     @Test
     void oneRowIsPickedFromWideRowsThatCompressWell() {
-        sql.execute("CREATE TABLE counts AS SELECT id, repeat(id % 2, 10000) || repeat(0, 10000) a" + NUMBERS.formatted(12_000));
+        sql.execute("CREATE TABLE counts AS SELECT id, repeat(id % 2, 10000) || repeat(0, 10000) a"
+                + NUMBERS.formatted(12_000));
 
         for (String condition : List.of("id = 9000", "id % 20000 = 9000")) {
-            assertThat(sql.column("SELECT cardinality(a) FROM counts WHERE " + condition)).containsExactly(20_000L);
+            assertThat(sql.column("SELECT cardinality(a) FROM counts WHERE " + condition))
+                    .containsExactly(20_000L);
         }
     }
 
@@ -58,23 +61,30 @@ final class WideValuesTest {
 
         sql.execute("CREATE TABLE copies AS SELECT id, body FROM readers JOIN document USING (k)");
 
-        assertThat(sql.column("SELECT length(body) FROM copies WHERE id % 6000 = 5000")).containsExactly(200_000L);
+        assertThat(sql.column("SELECT length(body) FROM copies WHERE id % 6000 = 5000"))
+                .containsExactly(200_000L);
     }
 
     /** The vectors of 512 rows' keys come to 800 MB, though training met only a few of them. */
     @Test
     void largeBagsOfKeysAreScoredInPiecesWithTheSameBits() {
-        sql.execute("CREATE TABLE bags AS SELECT id, transform(sequence(1, 200), k -> id % 512 * 200 + k) terms, id % 2 y" + NUMBERS.formatted(1024));
+        sql.execute(
+                "CREATE TABLE bags AS SELECT id, transform(sequence(1, 200), k -> id % 512 * 200 + k) terms, id % 2 y"
+                        + NUMBERS.formatted(1024));
         sql.execute("""
                 CREATE MODEL bagged WITH (label = 'y', id = 'id', embed = ARRAY['terms'], embedding_size = 2048, hidden = ARRAY[4],
                     batch_size = 16, optimizer = 'sgd', holdout = 'id > 512') AS SELECT * FROM bags""");
 
         sql.execute("TRAIN MODEL bagged FOR 1 EPOCH");
 
-        String predict = "SELECT probabilities FROM TABLE(predict('bagged', TABLE(SELECT * FROM bags WHERE %s))) WHERE %s";
+        String predict =
+                "SELECT probabilities FROM TABLE(predict('bagged', TABLE(SELECT * FROM bags WHERE %s))) WHERE %s";
         List<Object> alone = sql.column(predict.formatted("id = 3", "true"));
-        assertThat(sql.column(predict.formatted("id <= 512", "id = 3"))).hasSize(1).isEqualTo(alone);
-        assertThat(sql.longValue("SELECT count(holdout_loss) FROM system.models WHERE model = 'bagged'")).isPositive();
+        assertThat(sql.column(predict.formatted("id <= 512", "id = 3")))
+                .hasSize(1)
+                .isEqualTo(alone);
+        assertThat(sql.longValue("SELECT count(holdout_loss) FROM system.models WHERE model = 'bagged'"))
+                .isPositive();
         sql.execute("DROP MODEL bagged");
     }
 
@@ -103,36 +113,43 @@ final class WideValuesTest {
         sql.execute("CREATE MODEL few WITH (label = 'y') AS " + source.formatted(3, 60_000));
         sql.execute("CREATE MODEL counted WITH (label = 'y', max_categories = 10) AS " + source.formatted(250, 60_000));
 
-        assertThatThrownBy(() -> sql.execute("CREATE MODEL refused WITH (label = 'y', max_categories = 250) AS " + source.formatted(250, 60_000)))
+        assertThatThrownBy(() -> sql.execute("CREATE MODEL refused WITH (label = 'y', max_categories = 250) AS "
+                        + source.formatted(250, 60_000)))
                 .hasMessageContaining("name it in embed");
-        assertThatThrownBy(() -> sql.execute("CREATE MODEL refused WITH (label = 'document') AS " + source.formatted(500, 10_000)))
+        assertThatThrownBy(() -> sql.execute(
+                        "CREATE MODEL refused WITH (label = 'document') AS " + source.formatted(500, 10_000)))
                 .hasMessageContaining("their names are too long");
     }
 
     /** A node looks up over ten million keys for one batch. */
     @Test
     void aLargeBatchOfLargeBagsTrains() {
-        sql.execute("CREATE TABLE tagged AS SELECT id, transform(sequence(1, 1000), k -> (id + k) % 3000) tags, id % 2 y" + NUMBERS.formatted(2000));
+        sql.execute(
+                "CREATE TABLE tagged AS SELECT id, transform(sequence(1, 1000), k -> (id + k) % 3000) tags, id % 2 y"
+                        + NUMBERS.formatted(2000));
         sql.execute("""
                 CREATE MODEL tags WITH (label = 'y', id = 'id', embed = ARRAY['tags'], embedding_size = 1, hidden = ARRAY[], batch_size = 24000)
                 AS SELECT * FROM tagged""");
 
         sql.execute("TRAIN MODEL tags FOR 1 ITERATION");
 
-        assertThat(sql.longValue("SELECT attempt FROM system.jobs WHERE model = 'tags'")).isEqualTo(1);
+        assertThat(sql.longValue("SELECT attempt FROM system.jobs WHERE model = 'tags'"))
+                .isEqualTo(1);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "transform(sequence(1, 1000), k -> 'word' || CAST((id * k + k * k) % 5003 AS varchar))",
-        "rpad(CAST(id AS varchar), 40000, 'x')"
-    })
+    @ValueSource(
+            strings = {
+                "transform(sequence(1, 1000), k -> 'word' || CAST((id * k + k * k) % 5003 AS varchar))",
+                "rpad(CAST(id AS varchar), 40000, 'x')"
+            })
     void theImportanceOfLongValuesIsMeasuredOnFewerRows(String body) {
         sql.execute("CREATE OR REPLACE TABLE bodies AS SELECT " + body + " body, id % 2 y" + NUMBERS.formatted(4200));
         sql.execute("CREATE OR REPLACE MODEL reader WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM bodies");
         sql.execute("TRAIN MODEL reader FOR 1 ITERATION");
 
-        assertThat(sql.longValue("SELECT row_count FROM TABLE(feature_importance('reader', TABLE(bodies)))")).isBetween(100L, 2000L);
+        assertThat(sql.longValue("SELECT row_count FROM TABLE(feature_importance('reader', TABLE(bodies)))"))
+                .isBetween(100L, 2000L);
     }
 
     /** Each job is booked for the thousand keys that its source had at first, and then meets 220 MB of them on each node. */
@@ -147,12 +164,15 @@ final class WideValuesTest {
 
         try {
             models.forEach(model -> sql.execute(
-                    "TRAIN MODEL %s_job FOR 1000000 ITERATIONS WITH (nodes = 2, commit_every = 1000000, wait = false)".formatted(model)));
+                    "TRAIN MODEL %s_job FOR 1000000 ITERATIONS WITH (nodes = 2, commit_every = 1000000, wait = false)"
+                            .formatted(model)));
             Await.until(
                     "all have met every key",
-                    () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL AND iteration > 115") == models.size());
+                    () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL AND iteration > 115")
+                            == models.size());
 
-            assertThat(cluster.nodes()).allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(NODE_BYTES * 11 / 10));
+            assertThat(cluster.nodes())
+                    .allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(NODE_BYTES * 11 / 10));
         } finally {
             models.forEach(model -> sql.execute("STOP TRAINING %s_job".formatted(model)));
         }

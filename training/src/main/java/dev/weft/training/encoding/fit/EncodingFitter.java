@@ -217,7 +217,11 @@ public final class EncodingFitter {
                 .counts()
                 .orElseThrow(() -> new EncodingException(
                         "Label '%s' has more than %d classes, or their names are too long (%d characters each, %d in all); for a quantity, set task = 'regression'"
-                                .formatted(label.name(), SourceProfile.CLASSES_MAX, ValueCounts.VALUE_CHARACTERS_MAX, SourceProfile.CLASS_CHARACTERS_MAX)));
+                                .formatted(
+                                        label.name(),
+                                        SourceProfile.CLASSES_MAX,
+                                        ValueCounts.VALUE_CHARACTERS_MAX,
+                                        SourceProfile.CLASS_CHARACTERS_MAX)));
         Comparator<String> order =
                 label.kind() == SourceColumn.Kind.NUMBER ? EncodingFitter::compareNumbers : TEXT_ORDER;
         List<String> classes = counts.keySet().stream().sorted(order).toList();

@@ -61,8 +61,7 @@ public final class SourceProfile {
             ValueCounts values = column == roles.label()
                     ? new ValueCounts(CLASSES_MAX, CLASS_CHARACTERS_MAX)
                     : new ValueCounts(TALLIED_VALUES_MAX, charactersEach);
-            summaries.add(
-                    new Summary(new ArrayList<>(), values, new DistinctCount(), new ColumnCoverage()));
+            summaries.add(new Summary(new ArrayList<>(), values, new DistinctCount(), new ColumnCoverage()));
         }
         return new SourceProfile(roles, summaries);
     }

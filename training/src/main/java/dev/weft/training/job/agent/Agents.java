@@ -101,7 +101,11 @@ public final class Agents implements AutoCloseable {
     }
 
     private Capacity capacity() {
-        return new Capacity(coreSpeedProbe.flops(), threads, memory.budgetBytes(), ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::heldBytes)));
+        return new Capacity(
+                coreSpeedProbe.flops(),
+                threads,
+                memory.budgetBytes(),
+                ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::heldBytes)));
     }
 
     private synchronized boolean start(AttemptAssignment assignment, Program program) {
@@ -155,7 +159,8 @@ public final class Agents implements AutoCloseable {
         Optional<Agent> agent = agentOf(leasedGrant.run());
         agent.ifPresent(found -> {
             Optional.ofNullable(accountByJob.get(leasedGrant.run().job()))
-                    .ifPresent(account -> leasedGrant.changes().forEach(change -> account.rebook(change.memoryBytes())));
+                    .ifPresent(
+                            account -> leasedGrant.changes().forEach(change -> account.rebook(change.memoryBytes())));
             found.permit(leasedGrant);
         });
         return agent.isPresent();

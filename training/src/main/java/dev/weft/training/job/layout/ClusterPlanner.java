@@ -116,7 +116,8 @@ public final class ClusterPlanner {
         }
         try {
             PlanningWatchdog.patiently(PlanningWatchdog.STATEMENT_TIME_MAX, () -> {
-                Planner.requireFitFrom(nextIteration(model), model.program(), geometryOf(model, nodes), machines(0), costs());
+                Planner.requireFitFrom(
+                        nextIteration(model), model.program(), geometryOf(model, nodes), machines(0), costs());
                 return model;
             });
         } catch (ModelTooLargeException e) {
@@ -269,7 +270,9 @@ public final class ClusterPlanner {
     }
 
     private long nextIteration(Model model) {
-        return Versions.latest(catalog.latest(), model).map(version -> version.number() + 1).orElse(0L);
+        return Versions.latest(catalog.latest(), model)
+                .map(version -> version.number() + 1)
+                .orElse(0L);
     }
 
     private List<Candidate> candidates() {

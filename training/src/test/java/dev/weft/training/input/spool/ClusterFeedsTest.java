@@ -248,7 +248,11 @@ final class ClusterFeedsTest {
             Path home = directory.resolve(node.self().id());
             stores.add(StoreNode.start(node, home));
             feeds.add(new ClusterFeeds(
-                    node, stores.getLast(), new Scorers(node, stores.getLast(), 1, 0, new NodeMemory(0)), home.resolve("feed"), table));
+                    node,
+                    stores.getLast(),
+                    new Scorers(node, stores.getLast(), 1, 0, new NodeMemory(0)),
+                    home.resolve("feed"),
+                    table));
             table.scanners.put(node.self().id(), feeds.getLast().scanner());
         }
         fit();

@@ -45,7 +45,8 @@ public final class ModelFiles implements Extension, WebService {
     private final Access access;
     private final ImportMemory importMemory;
 
-    public ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access, NodeMemory memory) {
+    public ModelFiles(
+            ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access, NodeMemory memory) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;

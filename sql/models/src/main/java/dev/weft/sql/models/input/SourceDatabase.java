@@ -234,7 +234,8 @@ final class SourceDatabase implements SourceEngine {
                 %s
                 ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
                 WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d)
-                """.formatted(VOCABULARY_CHARACTERS_MAX, text, source.query().sql(), names, terms, labelled, limit));
+                """.formatted(
+                        VOCABULARY_CHARACTERS_MAX, text, source.query().sql(), names, terms, labelled, limit));
         if (counts.containsKey(null)) {
             throw new EncodingException(
                     "The common values of column '%s' have over %d characters in all; name it in embed, or leave it out"

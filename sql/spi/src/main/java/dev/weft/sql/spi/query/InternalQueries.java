@@ -10,6 +10,9 @@ public interface InternalQueries {
     /** Analyses a query without running it. */
     Description describe(InternalQuery query);
 
+    /** The same, but it fails once it has spent the budget. Analysis computes some expressions, and those may never end. */
+    Description describe(InternalQuery query, CpuBudget budget);
+
     /** Plans a query without running it. */
     QueryEstimate estimate(InternalQuery query);
 

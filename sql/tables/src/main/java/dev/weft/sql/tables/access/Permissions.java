@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.access;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.CpuBudget;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QuerySettings;
@@ -17,11 +18,13 @@ import io.trino.spi.ErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +41,10 @@ public final class Permissions {
     /** Set while a model's query is being checked, to stop a recursion: that query can name a model, even its own. */
     private static final ScopedValue<Boolean> TRYING_A_SOURCE = ScopedValue.newInstance();
 
+    private static final Duration CPU_FOR_AN_AUTHOR = Duration.ofSeconds(5);
+    private static final Duration CPU_FOR_A_SOURCE = Duration.ofMillis(100);
+
+    private final Map<String, CpuBudget> budgetByAuthor = new ConcurrentHashMap<>();
     private final String user;
     private final Snapshot snapshot;
     private final Snapshot current;
@@ -158,11 +165,21 @@ public final class Permissions {
                 .at(snapshot);
         try {
             InternalQueries.Description read =
-                    ScopedValue.where(TRYING_A_SOURCE, true).call(() -> queries.describe(query));
+                    ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
             return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
         } catch (TrinoException e) {
             return rights.isOwnedBy(user) && SOURCE_HAS_CHANGED.contains(e.getErrorCode());
         }
+    }
+
+    /** Another user's text gets only so much time, or one model could hang everybody's list of models. */
+    private InternalQueries.Description describe(InternalQuery query, String author) {
+        if (author.equals(user)) {
+            return queries.describe(query);
+        }
+        CpuBudget budget = budgetByAuthor.computeIfAbsent(author, _ -> new CpuBudget(CPU_FOR_AN_AUTHOR));
+        budget.add(CPU_FOR_A_SOURCE);
+        return queries.describe(query, budget);
     }
 
     /** Whether grants to this user or role reach the user. */

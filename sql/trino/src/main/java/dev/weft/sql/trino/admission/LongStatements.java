@@ -1,13 +1,18 @@
 package dev.weft.sql.trino.admission;
 
 import static io.airlift.units.DataSize.succinctBytes;
+import static io.trino.spi.StandardErrorCode.CLUSTER_OUT_OF_MEMORY;
 import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
 import static io.trino.spi.StandardErrorCode.QUERY_TEXT_TOO_LARGE;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.language.Cancellation;
+import dev.weft.sql.tables.accounts.Accounts;
 import io.trino.Session;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
@@ -17,6 +22,7 @@ import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.StartTransaction;
 import io.trino.sql.tree.Statement;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +32,8 @@ import java.util.function.Supplier;
 
 /**
  * Shares a part of the gateway's heap among clients' long statements. Trino counts none of the memory that parsing and
- * planning take, which is hundreds of times that of the text.
+ * planning take, which is hundreds of times that of the text. One statement may need all of that part, so no user has a
+ * fixed share. But whoever holds more than half must give way to another user who waits, and everyone gives way to {@code admin}.
  */
 public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
@@ -35,7 +42,10 @@ public final class LongStatements extends QueryPreparer {
     private static final long PATIENCE_NANOS = MINUTES.toNanos(1);
     private static final long RECHECK_MILLIS = 50;
 
-    private record Share(long bytes, long sinceNanos) {}
+    /** How long a statement waits before others must give way to it. */
+    private static final long DEFERENCE_NANOS = SECONDS.toNanos(15);
+
+    private record Share(String user, long bytes, long sinceNanos) {}
 
     private final Provider<DispatchManager> dispatcher;
     private final StatementMemory memory;
@@ -66,14 +76,14 @@ public final class LongStatements extends QueryPreparer {
         Runnable check = () -> admission.throwVerdict(session.getQueryId());
         check.run();
         long toParse = StatementSize.ofText(text);
-        reserve(session.getQueryId(), toParse);
+        reserve(session, toParse);
         PreparedQuery prepared = Cancellation.during(check, () -> super.prepareQuery(session, text));
         if (prepared.getStatement() instanceof StartTransaction) {
             transactions.requireRoom(session.getUser());
         }
         long toPlan = StatementSize.ofTree(prepared.getStatement(), session);
         if (toPlan > toParse) {
-            reserve(session.getQueryId(), toPlan);
+            reserve(session, toPlan);
         }
         return prepared;
     }
@@ -87,7 +97,7 @@ public final class LongStatements extends QueryPreparer {
             requireWithinBudget(StatementSize.ofTree(statement, session));
             return analyzeForSystem(session, analysis);
         }
-        return AnalysisSize.during(session, bytes -> enlarge(session.getQueryId(), bytes), analysis);
+        return AnalysisSize.during(session, bytes -> enlarge(session, bytes), analysis);
     }
 
     /** A model's source is a user's text too. Those have a budget apart, so that no client's statement can hold up a job. */
@@ -108,7 +118,8 @@ public final class LongStatements extends QueryPreparer {
         }
     }
 
-    private synchronized void enlarge(QueryId query, long bytes) {
+    private synchronized void enlarge(Session session, long bytes) {
+        QueryId query = session.getQueryId();
         requireWithinBudget(bytes);
         long held = bytesHeld();
         long own = shares.containsKey(query) ? shares.get(query).bytes() : 0;
@@ -116,14 +127,14 @@ public final class LongStatements extends QueryPreparer {
             if (held - own + bytes > BUDGET_BYTES) {
                 throw noRoom();
             }
-            shares.put(query, new Share(bytes, System.nanoTime()));
+            shares.put(query, new Share(session.getUser(), bytes, System.nanoTime()));
         }
     }
 
-    private void reserve(QueryId query, long bytes) {
+    private void reserve(Session session, long bytes) {
         requireWithinBudget(bytes);
         if (bytes > SHORT_BYTES) {
-            awaitRoom(query, bytes);
+            awaitRoom(session, bytes);
         }
     }
 
@@ -142,7 +153,8 @@ public final class LongStatements extends QueryPreparer {
                 "Too many long statements are running; nothing was changed, and the statement can be retried");
     }
 
-    private synchronized void awaitRoom(QueryId query, long bytes) {
+    private synchronized void awaitRoom(Session session, long bytes) {
+        QueryId query = session.getQueryId();
         // Two that each waited for the other's share would wait in vain.
         shares.remove(query);
         long start = System.nanoTime();
@@ -151,14 +163,38 @@ public final class LongStatements extends QueryPreparer {
                 if (System.nanoTime() - start > PATIENCE_NANOS) {
                     throw noRoom();
                 }
+                if (System.nanoTime() - start > DEFERENCE_NANOS) {
+                    takeRoomFor(session.getUser(), bytes);
+                }
                 admission.throwVerdict(query);
                 wait(RECHECK_MILLIS);
             }
-            shares.put(query, new Share(bytes, System.nanoTime()));
+            shares.put(query, new Share(session.getUser(), bytes, System.nanoTime()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("The statement ended while it was waiting");
         }
+    }
+
+    /** Fails the largest statement of the user who holds most, if that user must give way. */
+    private void takeRoomFor(String user, long bytes) {
+        Map<String, Long> heldByUser =
+                shares.values().stream().collect(groupingBy(Share::user, summingLong(Share::bytes)));
+        long heldMax =
+                user.equals(Accounts.ADMIN) ? 0 : Math.max(BUDGET_BYTES / 2, heldByUser.getOrDefault(user, 0L) + bytes);
+        shares.entrySet().stream()
+                .filter(share -> !share.getValue().user().equals(Accounts.ADMIN)
+                        && heldByUser.get(share.getValue().user()) > heldMax)
+                .max(Map.Entry.comparingByValue(Comparator.<Share>comparingLong(share -> heldByUser.get(share.user()))
+                        .thenComparingLong(Share::bytes)))
+                .flatMap(share -> dispatcher.get().getQueryTracker().tryGetQuery(share.getKey()))
+                .filter(victim -> !victim.isDone())
+                .ifPresent(
+                        victim -> Thread.startVirtualThread(
+                                () -> victim.fail(
+                                        new TrinoException(
+                                                CLUSTER_OUT_OF_MEMORY,
+                                                "The statement held more than your share of the memory for long statements, while another user waited"))));
     }
 
     private long bytesHeld() {

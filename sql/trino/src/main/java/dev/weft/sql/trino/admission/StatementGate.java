@@ -67,9 +67,10 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
 
     private void admit(ContainerRequestContext request, String user) throws IOException {
         long headerBytes = request.getHeaders().values().stream()
-                .flatMap(List::stream)
-                .mapToLong(String::length)
-                .sum();
+                        .flatMap(List::stream)
+                        .mapToLong(String::length)
+                        .sum()
+                + PreparedStatements.unpackedBytes(request.getHeaders());
         int declared = request.getLength();
         boolean known = declared >= 0 && request.getHeaderString(HttpHeaders.CONTENT_ENCODING) == null;
         OpenStatement statement =

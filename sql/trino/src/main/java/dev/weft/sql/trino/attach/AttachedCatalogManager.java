@@ -23,10 +23,8 @@ import io.trino.spi.connector.ConnectorName;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
@@ -38,25 +36,23 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
 
     private final dev.weft.cluster.catalog.Catalog records;
     private final CatalogStore versions;
-    private final CatalogFactory factory;
-
-    /**
-     * The connectors that have been made. That of a dropped catalog stays, because statements that began earlier may
-     * still use it.
-     */
-    private final Map<CatalogHandle, CatalogConnector> attached = new ConcurrentHashMap<>();
+    private final AttachedConnectors attached;
 
     private final Membership membership;
     private volatile Deadline outageForgotten = Deadline.after(Duration.ZERO);
 
     @Inject
     AttachedCatalogManager(
-            ClusterNode node, CatalogStore store, CatalogFactory factory, @ForStartup Executor executor) {
+            ClusterNode node,
+            CatalogStore store,
+            CatalogFactory factory,
+            AttachedConnectors attached,
+            @ForStartup Executor executor) {
         super(store, factory, executor);
         this.records = node.catalog();
         this.membership = node.membership();
         this.versions = store;
-        this.factory = factory;
+        this.attached = attached;
     }
 
     @Override
@@ -75,7 +71,7 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
             CatalogProperties properties = versions.createCatalogProperties(
                     name, new ConnectorName(catalog.connector()), catalog.properties());
             try {
-                return connector(properties).getCatalog();
+                return attached.open(properties).getCatalog();
             } catch (RuntimeException e) {
                 // Throwing would fail every listing of catalogs, for every user.
                 Logger.get(AttachedCatalogManager.class).warn("Cannot open the catalog %s: %s", name, e.getMessage());
@@ -91,29 +87,23 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
             if (BUILT_IN.contains(catalog.name().toString())) {
                 super.ensureCatalogsLoaded(List.of(catalog));
             } else {
-                connector(catalog);
+                attached.open(catalog);
             }
         }
     }
 
     @Override
     public Optional<CatalogProperties> getCatalogProperties(CatalogHandle handle) {
-        CatalogConnector connector = attached.get(handle.getRootCatalogHandle());
-        return connector == null ? super.getCatalogProperties(handle) : connector.getCatalogProperties();
+        return attached.find(handle)
+                .map(CatalogConnector::getCatalogProperties)
+                .orElseGet(() -> super.getCatalogProperties(handle));
     }
 
     @Override
     public ConnectorServices getConnectorServices(CatalogHandle handle) {
-        CatalogConnector connector = attached.get(handle.getRootCatalogHandle());
-        return connector == null
-                ? super.getConnectorServices(handle)
-                : connector.getMaterializedConnector(handle.getType());
-    }
-
-    private CatalogConnector connector(CatalogProperties properties) {
-        return attached.computeIfAbsent(
-                CatalogHandle.createRootCatalogHandle(properties.name(), properties.version()),
-                _ -> factory.createCatalog(properties));
+        return attached.find(handle)
+                .map(connector -> connector.getMaterializedConnector(handle.getType()))
+                .orElseGet(() -> super.getConnectorServices(handle));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.heap;
 
 import static io.trino.operator.scalar.TryCastFunction.TRY_CAST_FUNCTION_NAME;
+import static io.trino.operator.scalar.TryFunction.TRY_FUNCTION_NAME;
 import static io.trino.operator.scalar.json.JsonExistsFunction.JSON_EXISTS_FUNCTION_NAME;
 import static io.trino.operator.scalar.json.JsonQueryFunction.JSON_QUERY_FUNCTION_NAME;
 import static io.trino.operator.scalar.json.JsonValueFunction.JSON_VALUE_FUNCTION_NAME;
@@ -8,6 +9,8 @@ import static java.lang.invoke.MethodType.methodType;
 
 import com.google.inject.Inject;
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.preempt.HeapAlarm;
+import dev.weft.sql.preempt.Stops;
 import io.airlift.slice.Slice;
 import io.trino.connector.CatalogServiceProvider;
 import io.trino.metadata.FunctionManager;
@@ -26,6 +29,9 @@ import io.trino.spi.function.InvocationConvention;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.function.ScalarFunctionImplementation;
 import io.trino.spi.type.FixedWidthType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.StandardTypes;
+import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -33,11 +39,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
+ * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then, and so every aggregate
+ * whose state can grow. Trino counts
  * nothing within a batch of rows, and lambdas let a single row grow without limit. For the same reason,
  * functions pass a {@link Checkpoint}, where a cancelled query stops. Four aggregates get {@link ClearedSlots}.
  */
@@ -47,9 +55,11 @@ public final class GuardedFunctions extends FunctionManager {
 
     /** These call other functions, and take any exception from them for a reason to return NULL or a default. */
     private static final Set<String> FORGIVING = Set.of(
-            TRY_CAST_FUNCTION_NAME, JSON_VALUE_FUNCTION_NAME, JSON_QUERY_FUNCTION_NAME, JSON_EXISTS_FUNCTION_NAME);
-
-    private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
+            TRY_FUNCTION_NAME,
+            TRY_CAST_FUNCTION_NAME,
+            JSON_VALUE_FUNCTION_NAME,
+            JSON_QUERY_FUNCTION_NAME,
+            JSON_EXISTS_FUNCTION_NAME);
 
     /** Whether a SQL routine is being compiled. */
     private static final ScopedValue<Boolean> IN_ROUTINE = ScopedValue.newInstance();
@@ -69,8 +79,9 @@ public final class GuardedFunctions extends FunctionManager {
     private final MethodHandle checkpoint;
     private final MethodHandle newState;
     private final MethodHandle refusal;
-    private final MethodHandle forgetRefusal;
-    private final MethodHandle repeatRefusal;
+    private final MethodHandle checkIfAlarmed;
+    private final MethodHandle forgetStop;
+    private final MethodHandle repeatStop;
 
     @Inject
     GuardedFunctions(
@@ -100,8 +111,11 @@ public final class GuardedFunctions extends FunctionManager {
                         "refuse",
                         methodType(Object.class, HeapGuard.class, OutOfMemoryError.class))
                 .bindTo(guard);
-        forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
-        repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
+        checkIfAlarmed = lookup.findStatic(
+                        GuardedFunctions.class, "checkIfAlarmed", methodType(void.class, HeapGuard.class))
+                .bindTo(guard);
+        forgetStop = lookup.findStatic(Stops.class, "forget", methodType(void.class));
+        repeatStop = lookup.findStatic(Stops.class, "repeat", methodType(void.class));
     }
 
     @Override
@@ -116,7 +130,7 @@ public final class GuardedFunctions extends FunctionManager {
             call = MethodHandles.foldArguments(call, checkpoint);
         }
         return ScalarFunctionImplementation.builder()
-                .methodHandle(FORGIVING.contains(function.name().functionName()) ? unforgiving(call) : call)
+                .methodHandle(hidesFailures(function) ? unforgiving(call) : call)
                 .instanceFactory(plain.getInstanceFactory()
                         .map(factory ->
                                 routine || inRoutine ? newState.bindTo(factory).asType(factory.type()) : factory))
@@ -126,9 +140,32 @@ public final class GuardedFunctions extends FunctionManager {
 
     @Override
     public AggregationImplementation getAggregationImplementation(ResolvedFunction function) {
-        return slots.mended(
+        AggregationImplementation plain = slots.mended(
                 super.getAggregationImplementation(function),
                 function.signature().getArgumentTypes());
+        if (plain.getAccumulatorStateDescriptors().stream()
+                .allMatch(state -> isSmall(state.getSerializer().getSerializedType()))) {
+            return plain;
+        }
+        var builder = AggregationImplementation.builder()
+                .inputFunction(growingState(plain.getInputFunction()))
+                .outputFunction(growingState(plain.getOutputFunction()))
+                .accumulatorStateDescriptors(plain.getAccumulatorStateDescriptors())
+                .lambdaInterfaces(plain.getLambdaInterfaces());
+        plain.getCombineFunction().map(this::growingState).ifPresent(builder::combineFunction);
+        plain.getWindowAccumulator().ifPresent(builder::windowAccumulator);
+        return builder.build();
+    }
+
+    private static boolean isSmall(Type type) {
+        return type instanceof FixedWidthType
+                || type instanceof RowType row
+                        && row.getTypeParameters().stream().allMatch(GuardedFunctions::isSmall);
+    }
+
+    /** Each row of a page may begin a group whose state takes megabytes, and Trino counts them only after the page. */
+    private MethodHandle growingState(MethodHandle call) {
+        return MethodHandles.foldArguments(refusing(call), checkIfAlarmed);
     }
 
     /**
@@ -153,38 +190,42 @@ public final class GuardedFunctions extends FunctionManager {
      */
     private static boolean canTakeLong(ResolvedFunction function) {
         String name = function.name().functionName();
-        return (!OperatorNameUtil.isOperatorName(name) || OperatorNameUtil.unmangleOperator(name) == OperatorType.CAST)
+        return (!OperatorNameUtil.isOperatorName(name) || isCast(function))
                 && function.signature().getArgumentTypes().stream().anyMatch(type -> !(type instanceof FixedWidthType));
     }
 
     private MethodHandle guarded(MethodHandle call) {
         Class<?> result = call.type().returnType();
-        if (!checks.containsKey(result)) {
-            return call;
-        }
-        MethodHandle refusing = MethodHandles.catchException(
-                call, OutOfMemoryError.class, refusal.asType(methodType(result, OutOfMemoryError.class)));
-        return MethodHandles.filterReturnValue(refusing, checks.get(result));
+        return checks.containsKey(result) ? MethodHandles.filterReturnValue(refusing(call), checks.get(result)) : call;
     }
 
-    /** A want of memory must fail the query. It is no property of the value. */
+    private MethodHandle refusing(MethodHandle call) {
+        return MethodHandles.catchException(
+                call,
+                OutOfMemoryError.class,
+                refusal.asType(methodType(call.type().returnType(), OutOfMemoryError.class)));
+    }
+
+    /** A cast from JSON reports any exception as a value that cannot be cast. */
+    private static boolean hidesFailures(ResolvedFunction function) {
+        return FORGIVING.contains(function.name().functionName())
+                || isCast(function)
+                        && function.signature().getArgumentType(0).getBaseName().equals(StandardTypes.JSON);
+    }
+
+    private static boolean isCast(ResolvedFunction function) {
+        return function.name().functionName().equals(OperatorNameUtil.mangleOperatorName(OperatorType.CAST));
+    }
+
+    /** A stop or a want of memory must fail the query, however the call ends. It is no property of the value. */
     private MethodHandle unforgiving(MethodHandle call) {
         Class<?> result = call.type().returnType();
-        return MethodHandles.filterReturnValue(
-                MethodHandles.foldArguments(call, forgetRefusal),
-                result == void.class
-                        ? repeatRefusal
-                        : MethodHandles.foldArguments(MethodHandles.identity(result), repeatRefusal));
-    }
-
-    private static void forgetRefusal() {
-        LAST_REFUSAL.set(null);
-    }
-
-    private static void repeatRefusal() {
-        if (LAST_REFUSAL.get() != null) {
-            throw LAST_REFUSAL.get();
-        }
+        MethodHandle afterwards = result == void.class
+                ? repeatStop
+                : MethodHandles.foldArguments(MethodHandles.identity(result), repeatStop);
+        return MethodHandles.tryFinally(
+                MethodHandles.foldArguments(call, forgetStop),
+                MethodHandles.dropArguments(afterwards, 0, Throwable.class));
     }
 
     private static Slice checked(HeapGuard guard, Slice value) {
@@ -204,23 +245,28 @@ public final class GuardedFunctions extends FunctionManager {
 
     private static void maybeCheck(HeapGuard guard, long bytes) {
         if (ThreadLocalRandom.current().nextInt(BYTES_PER_CHECK) < bytes) {
-            try {
-                guard.check();
-            } catch (TrinoException e) {
-                throw fatal(e);
-            }
+            check(guard);
         }
     }
 
-    /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
-    private static RuntimeException fatal(TrinoException reason) {
-        LAST_REFUSAL.set(
-                SplitAllocation.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason));
-        return LAST_REFUSAL.get();
+    private static void checkIfAlarmed(HeapGuard guard) {
+        if (HeapAlarm.isRaised()) {
+            check(guard);
+        }
+    }
+
+    private static void check(HeapGuard guard) {
+        try {
+            guard.check();
+        } catch (TrinoException e) {
+            throw guard.fatal(e);
+        } catch (CancellationException e) {
+            throw Stops.remember(e);
+        }
     }
 
     /** One call asked for more than is free. That harms nobody else, since it got none of it. */
     private static Object refuse(HeapGuard guard, OutOfMemoryError error) {
-        throw fatal(guard.refusal());
+        throw guard.fatal(guard.refusal());
     }
 }

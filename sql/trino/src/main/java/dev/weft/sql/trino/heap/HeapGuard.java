@@ -12,6 +12,7 @@ import com.google.inject.Inject;
 import com.google.inject.Injector;
 import com.google.inject.Provider;
 import dev.weft.cluster.base.Heap;
+import dev.weft.sql.preempt.Stops;
 import io.airlift.log.Logger;
 import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskId;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -58,6 +60,7 @@ public final class HeapGuard {
     private final MemoryPool pool;
     private final Supplier<EngineCaches> caches;
     private volatile Runnable letGo = () -> {};
+    private volatile Consumer<TrinoException> failPlanning = _ -> {};
     private long lastStopNanos;
 
     @Inject
@@ -72,6 +75,11 @@ public final class HeapGuard {
         letGo = action;
     }
 
+    /** Names what fails the query or the task that the current thread plans, if it plans one. */
+    public void failPlanningBy(Consumer<TrinoException> action) {
+        failPlanning = action;
+    }
+
     public SplitAllocation watch(TaskId task, boolean ofClient) {
         SplitAllocation split = new SplitAllocation(task, ofClient);
         splits.add(split);
@@ -84,7 +92,20 @@ public final class HeapGuard {
 
     public <T> T turn(SplitAllocation split, Supplier<T> work) {
         check(Optional.of(split));
-        return split.during(work);
+        Stops.forget();
+        T outcome = split.during(work);
+        Stops.repeat();
+        return outcome;
+    }
+
+    /** Fails all that clients' queries do on this node. It is for a heap that stays full although no thread comes to a check. */
+    public void stopClients() {
+        TrinoException reason = crowdedOut();
+        List<SplitAllocation> ofClients =
+                splits.stream().filter(SplitAllocation::ofClient).toList();
+        ofClients.forEach(split -> split.stop(reason));
+        failTasks(ofClients, reason);
+        clearCaches();
     }
 
     /** Returns when there is room, or throws if it is the caller's query that must go. */
@@ -106,16 +127,27 @@ public final class HeapGuard {
             }
             check();
         } catch (TrinoException e) {
-            // The planner would swallow a bare one from a constant, and evaluate it again at each pass.
-            throw new RuntimeException(e.getMessage(), e);
+            throw fatal(e);
         }
+    }
+
+    /**
+     * Makes a refusal final, and returns what to throw. The planner takes a constant's failure for a reason to evaluate it
+     * again at each pass, so its query is failed from outside too.
+     */
+    RuntimeException fatal(TrinoException reason) {
+        if (SplitAllocation.isInTurn()) {
+            return Stops.remember(reason);
+        }
+        failPlanning.accept(reason);
+        return Stops.remember(new RuntimeException(reason.getMessage(), reason));
     }
 
     /** @param caller is empty while a statement is being planned, or its pages fetched */
     private void check(Optional<SplitAllocation> caller) {
         caller.ifPresent(SplitAllocation::throwIfStopped);
         while (Heap.isCrowded()) {
-            makeRoom().ifPresent(this::failTasks);
+            makeRoom().ifPresent(stop -> failTasks(stop.suspect().splits(), stop.reason()));
             caller.ifPresent(SplitAllocation::throwIfStopped);
         }
     }
@@ -197,11 +229,11 @@ public final class HeapGuard {
     }
 
     /** Fails the stopped query's tasks directly, since splits that are blocked would never come to a check. */
-    private void failTasks(Stop stop) {
-        stop.suspect().splits().stream()
+    private void failTasks(List<SplitAllocation> stopped, TrinoException reason) {
+        stopped.stream()
                 .map(SplitAllocation::task)
                 .distinct()
-                .forEach(task -> tasks.get().failTask(task, stop.reason()));
+                .forEach(task -> tasks.get().failTask(task, reason));
     }
 
     private void pause() {
@@ -239,7 +271,7 @@ public final class HeapGuard {
     /**
      * The error for a query that was stopped to make room for others. Trino restarts a query that fails with this code.
      */
-    private static TrinoException crowdedOut() {
+    public static TrinoException crowdedOut() {
         return new TrinoException(
                 CLUSTER_OUT_OF_MEMORY,
                 "A node reached its memory limit; nothing was changed, and the statement can be retried");

@@ -9,6 +9,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.query.CpuBudget;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
@@ -17,6 +18,7 @@ import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.preempt.CpuLimit;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.client.ClientCapabilities;
@@ -102,6 +104,11 @@ public final class GatewayQueries implements InternalQueries {
                     .getConnectorTransaction(session.getRequiredTransactionId(), catalog);
             return QueryDescriber.of(analysis, scope.frozen());
         });
+    }
+
+    @Override
+    public Description describe(InternalQuery query, CpuBudget budget) {
+        return CpuLimit.within(budget, () -> describe(query));
     }
 
     @Override

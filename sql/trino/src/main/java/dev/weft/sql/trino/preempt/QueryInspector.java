@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.preempt;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.inject.Inject;
 import com.google.inject.Injector;
@@ -8,23 +9,27 @@ import com.sun.management.ThreadMXBean;
 import dev.weft.cluster.base.Heap;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.HotLoops;
+import dev.weft.sql.trino.admission.QueryOrigin;
+import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.heap.SplitAllocation;
 import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskId;
 import io.trino.spi.QueryId;
+import io.trino.spi.TrinoException;
 import java.lang.management.ManagementFactory;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Stops a thread that fills the heap, or that works on for a query which has ended. Trino does not interrupt the threads
+ * Stops a thread that fills the heap, or that works on for a query which has ended, and holds a long planning to the quota. Trino does not interrupt the threads
  * that evaluate the arguments of a definition or the rows of a {@code VALUES}, but it names them after their query or task.
  */
 public final class QueryInspector implements Checkpoint.Inspector {
@@ -34,6 +39,14 @@ public final class QueryInspector implements Checkpoint.Inspector {
     /** How often a thread asks whether its query has ended. It stops only after the next time, so that it can wind the query up. */
     private static final long GRACE_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final long FAILING_MILLIS_MAX = 2000;
+
+    /** Planning is charged to the quota only beyond this, which ordinary statements stay far below. */
+    private static final long FREE_CPU_NANOS = SECONDS.toNanos(2);
+
+    private static final long HELD_NANOS_MAX = SECONDS.toNanos(30);
+    private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(200);
+
     private static final Executor SOON = CompletableFuture.delayedExecutor(250, MILLISECONDS, Runnable::run);
 
     /** What a thread has done since it took its present name. */
@@ -42,6 +55,7 @@ public final class QueryInspector implements Checkpoint.Inspector {
         final String name = thread.getName();
         final long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
         volatile long askedNanos = System.nanoTime();
+        long chargedCpuNanos = THREADS.getCurrentThreadCpuTime() + FREE_CPU_NANOS;
         boolean ended;
 
         /** A thread that passes checkpoints asks about its query regularly, so one that runs and does not is in a hot loop. */
@@ -50,7 +64,7 @@ public final class QueryInspector implements Checkpoint.Inspector {
                 return;
             }
             if (thread.getState() == Thread.State.RUNNABLE && System.nanoTime() - askedNanos > 2 * GRACE_NANOS) {
-                HotLoops.switchOn();
+                HotLoops.switchOn("A planning has run long without a checkpoint");
             }
             SOON.execute(this::watch);
         }
@@ -58,16 +72,22 @@ public final class QueryInspector implements Checkpoint.Inspector {
 
     private final ThreadLocal<Work> works = new ThreadLocal<>();
     private final HeapGuard heap;
+    private final TokenBucketQuota cpuQuota;
     private final Injector trino;
 
     @Inject
-    QueryInspector(HeapGuard heap, Injector trino) {
+    QueryInspector(HeapGuard heap, TokenBucketQuota cpuQuota, Injector trino) {
         this.heap = heap;
+        this.cpuQuota = cpuQuota;
         this.trino = trino;
+        heap.failPlanningBy(this::failOwn);
     }
 
     @Override
     public Optional<Runnable> inspect() {
+        if (CpuLimit.isExceeded()) {
+            return Optional.of(CpuLimit::stop);
+        }
         String name = Thread.currentThread().getName();
         if (!name.startsWith("Query-") && !name.startsWith("Task-")) {
             return SplitAllocation.isInTurn() && Heap.isCrowded() ? Optional.of(heap::check) : Optional.empty();
@@ -85,11 +105,47 @@ public final class QueryInspector implements Checkpoint.Inspector {
                 : Optional.empty();
     }
 
+    /** Another thread does it, since this one would pass checkpoints in the midst of it. */
+    private void failOwn(TrinoException reason) {
+        Matcher name = NAME.matcher(Thread.currentThread().getName());
+        if (name.matches()) {
+            Runnable fail = name.group(1).equals("Task")
+                    ? () -> trino.getInstance(SqlTaskManager.class).failTask(TaskId.valueOf(name.group(2)), reason)
+                    : () -> queryOf(name.group(2)).ifPresent(query -> query.fail(reason));
+            CompletableFuture.runAsync(fail, Thread::startVirtualThread)
+                    .completeOnTimeout(null, FAILING_MILLIS_MAX, MILLISECONDS)
+                    .join();
+        }
+    }
+
+    /** Charges a long planning of a client's statement to the quota, and waits until that allows more. */
+    private void keepToQuota(Work work) {
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        Matcher name = NAME.matcher(work.name);
+        if (cpuNanos > work.chargedCpuNanos
+                && name.matches()
+                && name.group(1).equals("Query")
+                && queryOf(name.group(2))
+                        .filter(query -> !QueryOrigin.isSystem(query.getSession()))
+                        .isPresent()) {
+            cpuQuota.charge(cpuNanos - work.chargedCpuNanos);
+            work.chargedCpuNanos = cpuNanos;
+            long start = System.nanoTime();
+            while (cpuQuota.waitNanos() > 0
+                    && System.nanoTime() - start < HELD_NANOS_MAX
+                    && !work.thread.isInterrupted()
+                    && !hasEnded(name.group(2))) {
+                LockSupport.parkNanos(Math.min(cpuQuota.waitNanos(), NAP_NANOS_MAX));
+            }
+        }
+    }
+
     /** Once it has thrown, it throws at each call, since the engine takes some failures for a reason to try another way. */
     private void stopIfEnded(Work work) {
         if (work.ended) {
             throw new CancellationException("The query has ended");
         }
+        keepToQuota(work);
         work.askedNanos = System.nanoTime();
         Matcher name = NAME.matcher(work.name);
         work.ended = name.matches()
@@ -104,13 +160,11 @@ public final class QueryInspector implements Checkpoint.Inspector {
     }
 
     private boolean hasEnded(String query) {
-        try {
-            return trino.getInstance(DispatchManager.class)
-                    .getQuery(new QueryId(query))
-                    .isDone();
-        } catch (NoSuchElementException _) {
-            // It is not registered yet.
-            return false;
-        }
+        return queryOf(query).filter(DispatchQuery::isDone).isPresent();
+    }
+
+    /** It is empty if the query is not registered yet. */
+    private Optional<DispatchQuery> queryOf(String id) {
+        return trino.getInstance(DispatchManager.class).getQueryTracker().tryGetQuery(new QueryId(id));
     }
 }

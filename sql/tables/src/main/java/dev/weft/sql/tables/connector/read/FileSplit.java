@@ -16,7 +16,8 @@ import java.util.Map;
  * @param work about how many bytes the scan reads from it
  * @param rowBytes the average size in memory of one of the file's rows, for each field that is wide
  */
-public record FileSplit(FileRef file, long start, long length, long work, Map<String, Long> rowBytes, List<HostAddress> holders)
+public record FileSplit(
+        FileRef file, long start, long length, long work, Map<String, Long> rowBytes, List<HostAddress> holders)
         implements ConnectorSplit {
     static final long WORK_MAX = 16 << 20;
 

@@ -93,7 +93,8 @@ final class FileSplitSource implements ConnectorSplitSource {
         List<HostAddress> hosts = holders.apply(file);
         Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);
         for (long start = 0; start < file.size(); start += length) {
-            ready.add(new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, rowBytes, hosts));
+            ready.add(
+                    new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, rowBytes, hosts));
         }
     }
 }

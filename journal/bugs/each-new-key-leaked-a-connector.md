@@ -1,0 +1,15 @@
+# Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind
+
+- **Area:** limits
+- **Class:** CRASH
+- **State:** fixed
+- **Reproduction:** E18, which holds now
+- **Test:** `FullHeapTest.theConnectorsOfKeysThatWereReplacedAreShutDown`
+
+**How it showed.** After 653 changes of a key, the gateway had 500 more threads and refused statements for lack of memory.
+
+**Cause.** Each version of a catalog got a connector, on gateways and on workers, and none was ever shut down.
+
+**Fix.** `AttachedConnectors` holds them on every node. Whenever it makes one, it shuts down those that no transaction and no task uses, if they were superseded and not asked for in five seconds, or not asked for in ten minutes.
+
+**Cost.** A catalog that was idle for ten minutes may have to be connected to again.

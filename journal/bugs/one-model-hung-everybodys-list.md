@@ -1,0 +1,15 @@
+# One model whose source was endless for other users hung their `SHOW MODELS`
+
+- **Area:** limits
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** G22, which holds now
+- **Test:** `EndlessSourceTest`
+
+**How it showed.** `system.models` did not end for anyone but administrators.
+
+**Cause.** To decide what a user may see of a model, its query is analysed in that user's name, and analysis computes some expressions, with no limit.
+
+**Fix.** Each other user's sources get five seconds of processor time together, and a tenth of a second for each. `CpuLimit` stops the analysis beyond that, and the source then stays hidden. We did not judge by recorded objects in its place, since rights on columns, views and attached catalogs would all have had to be decided a second time.
+
+**Cost.** Each hostile author can still delay a list by five seconds, and by a tenth for each further model.

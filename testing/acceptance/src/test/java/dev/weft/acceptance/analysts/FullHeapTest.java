@@ -1,0 +1,277 @@
+package dev.weft.acceptance.analysts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import io.airlift.compress.v3.zstd.ZstdCompressor;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Short requests that stand for more memory or time than the smallest node has. Each fails alone, or gives the right answer. */
+final class FullHeapTest {
+    private static final String WIDE_ROW = rowOf(100);
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(2).gateways(1).threads(1).memory("1536M").start();
+        sql = cluster.connect();
+    }
+
+    @AfterEach
+    void noNodeWentDown() {
+        List<LocalNode> down =
+                cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
+        cluster.startAll();
+        assertThat(down).isEmpty();
+        assertThat(sql.longValue("SELECT count(*) FROM tpch.tiny.nation")).isEqualTo(25);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** The result grows smoothly to more than the heap, so that the refusal must come from a checkpoint within the cast. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TRY_CAST(%s AS %s)", "TRY(CAST(%s AS %s))", "CAST(%s AS %s)"})
+    void aRefusalOfMemoryIsNeverTakenForABadValue(String cast) {
+        String type = IntStream.range(5, 17)
+                .mapToObj(size -> "f%d array(%s)".formatted(size, rowOf(10)))
+                .collect(joining(", ", "array(row(", "))"));
+        String element = IntStream.range(5, 17)
+                .mapToObj(size -> "[" + "{},".repeat(size - 1) + "{}]")
+                .collect(joining(",", "[", "]"));
+        String elements = "flatten(transform(sequence(1, %s), i -> repeat(JSON '" + element + "', 1000)))";
+        String length = "SELECT cardinality(" + cast.formatted(elements, type) + ") FROM TABLE(sequence(1, 1)) t(n)";
+
+        assertThat(sql.longValue(length.formatted("1"))).isEqualTo(1000);
+        for (String thousands : List.of("50", "49 + n")) {
+            assertThatThrownBy(() -> sql.rows(length.formatted(thousands))).hasMessageContaining("memory limit");
+        }
+    }
+
+    /** The builders of all hundred fields grow at the same row. */
+    @Test
+    void aConstantThatIsCastToWideRowsEndsNoNode() {
+        String text = "replace(replace('[' || rpad('', %d, 'x') || '{}]', 'x', rpad('', 1000, 'y')), 'y', '{},')";
+        String cast = "SELECT cardinality(TRY(CAST(json_parse(" + text + ") AS array(" + WIDE_ROW + "))))";
+
+        assertThat(sql.longValue(cast.formatted(1))).isEqualTo(1001);
+        for (int thousands : List.of(550, 600, 650)) {
+            assertThatThrownBy(() -> sql.rows(cast.formatted(thousands))).hasMessageContaining("memory limit");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 10_000_000})
+    void groupsWhoseStatesAreLargeFromTheStartFailAlone(int buckets) {
+        String histograms =
+                "SELECT count(h) FROM (SELECT numeric_histogram(%d, orderkey) h FROM tpch.tiny.orders GROUP BY custkey)";
+
+        assertThat(sql.longValue(histograms.formatted(100))).isEqualTo(1000);
+        assertThatThrownBy(() -> sql.rows(histograms.formatted(buckets))).hasMessageContaining("memory limit");
+    }
+
+    /** It would loop two billion times in a library, for each row. */
+    @Test
+    void aLoopOverNumbersNeitherFreezesTheNodeNorOutlivesItsQuery() {
+        String query = "SELECT sum(beta_cdf(1e30 + n, 1e30, 0.5)) FROM TABLE(sequence(1, 100)) t(n)";
+        CompletableFuture<?> spinning = CompletableFuture.runAsync(
+                () -> {
+                    try (Sql own = Sql.connect(cluster.jdbcUrl(0), "spinner")) {
+                        own.rows(query);
+                    }
+                },
+                Thread.ofVirtual()::start);
+        // A dump of the threads needs a safepoint, as a collection does.
+        Await.until("it spins", FullHeapTest::isInLibrary);
+
+        sql.column("SELECT query_id FROM system.runtime.queries WHERE user = 'spinner' AND \"end\" IS NULL")
+                .forEach(id -> sql.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+
+        assertThatThrownBy(spinning::join).hasMessageContaining("Enough");
+        Await.until("it has stopped", Duration.ofSeconds(30), () -> !isInLibrary());
+        assertThat(jcmd(cluster.node(0), "VM.flags")).contains("-XX:+UseCountedLoopSafepoints");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "format_datetime(now(), %s)",
+                "parse_datetime('', %s)",
+                "date_format(now(), %s)",
+                "date_parse('', %s)"
+            })
+    void patternsOfDatesWhichAreKeptForGoodAreShort(String call) {
+        for (String length : List.of("4000", "4000 + n")) {
+            String query = "SELECT " + call.formatted("rpad('', %s, '- ')".formatted(length))
+                    + " FROM TABLE(sequence(1, 2)) t(n)";
+            assertThatThrownBy(() -> sql.rows(query)).hasMessageContaining("at most 256 bytes");
+        }
+    }
+
+    @Test
+    void preparedStatementsAreBoundedTogether() throws IOException, InterruptedException {
+        assertThat(postWithPrepared(3).statusCode()).isEqualTo(200);
+        assertThat(postWithPrepared(40).body()).contains("1 MB in all");
+    }
+
+    @Test
+    void aHeaderOfMillionsOfObjectsIsNotReadIntoATree(@TempDir Path folder) throws IOException {
+        sql.execute(
+                "CREATE MODEL empty WITH (label = 'y') AS SELECT * FROM (VALUES (1e0, true), (2e0, false)) t(x, y)");
+        byte[] header = ("{\"a\":[" + "{},".repeat(5_500_000) + "{}]}").getBytes(UTF_8);
+        Path file = Files.write(
+                folder.resolve("hostile.safetensors"),
+                ByteBuffer.allocate(Long.BYTES + header.length)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putLong(header.length)
+                        .put(header)
+                        .array());
+
+        assertThat(cluster.weft("import", "empty", file.toString()).err()).contains("memory limit");
+    }
+
+    @Test
+    void aUserWhoHoldsAllTheMemoryForLongStatementsGivesWay() throws SQLException {
+        try (Sql greedy = Sql.connect(cluster.jdbcUrl(0), "greedy");
+                Statement held = greedy.connection().createStatement()) {
+            ResultSet unread =
+                    held.executeQuery("SELECT comment FROM tpch.sf1.orders /* %s */".formatted(",".repeat(500_000)));
+            unread.next();
+
+            assertThat(sql.longValue("SELECT count(*) FROM (VALUES 1%s)".formatted(",1".repeat(40_000))))
+                    .isEqualTo(40_001);
+
+            assertThatThrownBy(() -> {
+                        while (unread.next()) {
+                            // What had reached the client comes first.
+                        }
+                    })
+                    .hasMessageContaining("more than your share");
+        }
+    }
+
+    @Test
+    void workersKeepAsFewCompiledExpressionsAsGateways() {
+        try (Sql own = cluster.connect()) {
+            own.execute("SET SESSION small_queries_on_gateway = false");
+            for (int query = 0; query < 20; query++) {
+                own.rows(IntStream.range(100 * query + 2, 100 * query + 102)
+                        .mapToObj("sum(nationkey * %d)"::formatted)
+                        .collect(joining(", ", "SELECT ", " FROM tpch.tiny.customer")));
+            }
+        }
+
+        assertThat(instances(cluster.node(1), "io.airlift.bytecode.DynamicClassLoader"))
+                .isBetween(500L, 1700L);
+    }
+
+    /** Each connector of Iceberg has a thread of its own. */
+    @Test
+    void theConnectorsOfKeysThatWereReplacedAreShutDown(@TempDir Path lake) {
+        String attach =
+                "CREATE OR REPLACE CATALOG lake USING iceberg WITH (location = '%s', \"s3.aws-secret-key\" = 'key')"
+                        .formatted(lake);
+        Runnable replaceKey = () -> {
+            sql.execute(attach);
+            assertThat(sql.longValue("SELECT sum(x) FROM lake.main.t")).isEqualTo(1);
+        };
+        sql.execute(attach);
+        sql.execute("CREATE TABLE lake.main.t AS SELECT 1 x");
+        try (Sql early = cluster.connect()) {
+            early.execute("START TRANSACTION");
+            early.rows("TABLE lake.main.t");
+            IntStream.range(0, 12).forEach(_ -> replaceKey.run());
+
+            Await.until("few are left", Duration.ofSeconds(90), () -> {
+                replaceKey.run();
+                return cluster.nodes().stream()
+                        .allMatch(node -> instances(node, "io.trino.plugin.iceberg.IcebergConnector") < 12);
+            });
+
+            assertThat(early.rows("TABLE lake.main.t")).hasSize(1);
+        }
+    }
+
+    private static boolean isInLibrary() {
+        return cluster.nodes().stream().anyMatch(node -> node.threadDump().contains("ContinuedFraction"));
+    }
+
+    private static long instances(LocalNode node, String className) {
+        return jcmd(node, "GC.class_histogram")
+                .lines()
+                .map(line -> line.trim().split(" +"))
+                .filter(fields -> fields.length > 3 && fields[3].equals(className))
+                .mapToLong(fields -> Long.parseLong(fields[1]))
+                .sum();
+    }
+
+    private static String jcmd(LocalNode node, String command) {
+        return Command.run(
+                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                        String.valueOf(node.pid()),
+                        command)
+                .orThrow()
+                .out();
+    }
+
+    private static HttpResponse<String> postWithPrepared(int count) throws IOException, InterruptedException {
+        byte[] text = ("SELECT 7 --" + "x".repeat(250_000)).getBytes(UTF_8);
+        var zstd = ZstdCompressor.create();
+        byte[] packed = new byte[zstd.maxCompressedLength(text.length)];
+        int length = zstd.compress(text, 0, text.length, packed, 0, packed.length);
+        String value = URLEncoder.encode(
+                "$zstd:" + Base64.getUrlEncoder().encodeToString(Arrays.copyOf(packed, length)), UTF_8);
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                    HttpRequest.newBuilder(cluster.server(0).resolve("/v1/statement"))
+                            .header("X-Trino-User", "preparer")
+                            .header(
+                                    "X-Trino-Prepared-Statement",
+                                    IntStream.range(0, count)
+                                            .mapToObj(each -> "p" + each + "=" + value)
+                                            .collect(joining(",")))
+                            .POST(HttpRequest.BodyPublishers.ofString("SELECT 1"))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private static String rowOf(int fields) {
+        return IntStream.range(0, fields).mapToObj("a%d bigint"::formatted).collect(joining(", ", "row(", ")"));
+    }
+}
