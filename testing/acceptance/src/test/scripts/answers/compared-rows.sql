@@ -20,3 +20,26 @@ UPDATE strict SET flag = (flag, CAST(NULL AS integer)) = (true, 2);
 SELECT * FROM strict;
 > flag
 > true
+
+-- An array that holds a NaN or a NULL is in no order with others.
+CREATE TABLE arrays AS SELECT * FROM (VALUES (1, ARRAY[nan()], ARRAY[NULL]), (2, ARRAY[0e0], ARRAY[1])) x(id, v, w);
+> changed: 2
+SELECT id, NOT (v < ARRAY[1e0]) AS not_less FROM arrays ORDER BY id;
+> id | not_less
+> 1 | true
+> 2 | false
+SELECT id FROM arrays WHERE NOT (v < ARRAY[1e0]);
+> id
+> 1
+-- Beside a condition that narrows the scan, the others are written anew from their ranges.
+SELECT id FROM arrays WHERE id > 0 AND (v < ARRAY[1e0] OR v > ARRAY[-1e0]);
+> id
+> 2
+SELECT id FROM arrays WHERE id > 0 AND w IS NOT DISTINCT FROM ARRAY[CAST(NULL AS integer)];
+> id
+> 1
+SELECT id FROM arrays WHERE id > 0 AND w IS DISTINCT FROM ARRAY[1];
+> id
+> 1
+DELETE FROM arrays WHERE id > 0 AND (w <> ARRAY[5] OR w NOT IN (ARRAY[7], ARRAY[8]));
+> changed: 1

@@ -42,3 +42,11 @@ SELECT cardinality(max_by(r, id, 2)) AS of_rows, min_by(a, id, 2) AS of_arrays, 
 FROM (VALUES (1, ROW('a', 1), ARRAY['a'], map(ARRAY['a'], ARRAY[1])), (2, NULL, NULL, NULL)) x(id, r, a, m);
 > of_rows | of_arrays | of_maps
 > 2 | [[a], NULL] | 2
+
+-- A CASE of NULL can take a branch, and a year may be compared with any number.
+SELECT count(*) AS n FROM t WHERE CASE CAST(NULL AS varchar) WHEN IS DISTINCT FROM note THEN true ELSE false END;
+> n
+> 1
+SELECT year(landed) < 99999999999 AS far, year(landed) < 9999999 AS nearer FROM t;
+> far | nearer
+> true | true

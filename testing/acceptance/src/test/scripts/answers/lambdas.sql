@@ -26,6 +26,18 @@ FROM t;
 > captured | named
 > [4] | NULL
 
+-- Its operand stays NULL, whatever is computed after WHEN.
+CREATE TABLE gaps AS SELECT * FROM (VALUES (1, NULL, 0, true), (2, 0, 0, false), (3, NULL, NULL, NULL)) x(id, a, b, f);
+> changed: 3
+SELECT id, CASE a WHEN IF(f, b, b * 2) THEN 'same' ELSE 'other' END AS chosen, CASE a WHEN nullif(b, 7) THEN 'same' ELSE 'other' END AS named,
+    CASE a + 0 WHEN coalesce(b, 0) THEN 'same' WHEN IS NULL THEN 'none' END AS defaulted,
+    CASE a WHEN NOT BETWEEN b + 1 AND 5 THEN 'outside' ELSE 'other' END AS ranged
+FROM gaps ORDER BY id;
+> id | chosen | named | defaulted | ranged
+> 1 | other | other | none | other
+> 2 | same | same | same | outside
+> 3 | other | other | none | other
+
 -- The checks of an assignment name their value inside lambdas.
 CREATE TABLE features (weights map(varchar(10), real), legs array(row(name varchar(10), x array(real))));
 INSERT INTO features (weights) VALUES (map(ARRAY['a'], ARRAY[1e0]));

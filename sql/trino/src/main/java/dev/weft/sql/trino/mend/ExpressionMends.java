@@ -14,6 +14,8 @@ import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.ir.Bind;
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Case;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.ComparisonOperator;
 import io.trino.sql.ir.Expression;
@@ -24,15 +26,21 @@ import io.trino.sql.ir.In;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.IrExpressions.Comparison;
 import io.trino.sql.ir.IrUtils;
+import io.trino.sql.ir.IrVisitor;
 import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Lambda;
 import io.trino.sql.ir.Let;
+import io.trino.sql.ir.Match;
+import io.trino.sql.ir.MatchClause;
 import io.trino.sql.ir.NodeRef;
 import io.trino.sql.ir.Reference;
+import io.trino.sql.ir.WhenClause;
+import io.trino.sql.planner.ExpressionSymbolInliner;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.optimizations.SymbolMapper;
 import java.lang.invoke.MethodHandle;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -44,9 +52,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Mends the rules by which Trino simplifies, copies and compiles expressions. */
 public final class ExpressionMends {
+    /** Numbers the names that we give to operands, since one CASE may lie inside another. */
+    private static final AtomicLong OPERANDS = new AtomicLong();
+
     private ExpressionMends() {}
 
     /** The rule turns consecutive values into a range, and would let a NULL among them match NULL. */
@@ -118,6 +130,55 @@ public final class ExpressionMends {
                 && Equality.canBeUnknown(comparison.left().type());
     }
 
+    /** {@code NOT a < b} would become {@code a >= b}, which differs for rows and arrays that hold a NaN. */
+    @Mend("sql/planner/iterative/rule/PushDownNegationsExpressionRewriter$Visitor.rewriteCall")
+    public static Expression keepNegatedOrderOfRows(
+            MethodHandle original, Object visitor, Call call, Void context, Object rewriter) throws Throwable {
+        return call.arguments().size() == 1 && ordersParts(call.arguments().getFirst())
+                ? call
+                : (Expression) original.invoke(visitor, call, context, rewriter);
+    }
+
+    private static boolean ordersParts(Expression expression) {
+        Comparison comparison = IrExpressions.matchComparison(expression);
+        return (comparison instanceof Comparison.LessThan || comparison instanceof Comparison.LessThanOrEqual)
+                && comparesParts(expression);
+    }
+
+    /** Ranges of values have no place for a row or an array that holds a NULL or a NaN. Only a list of equals may become one. */
+    @Mend("sql/planner/DomainTranslator$Visitor.createComparisonExtractionResult")
+    public static Object rangeOfComparison(
+            MethodHandle original, ComparisonOperator operator, Symbol column, Type type, Object value, boolean negated)
+            throws Throwable {
+        return Equality.canBeUnknown(type) && (negated || operator != ComparisonOperator.EQUAL)
+                ? Optional.empty()
+                : original.invoke(operator, column, type, value, negated);
+    }
+
+    @Mend("sql/planner/DomainTranslator$Visitor.processSimpleInPredicate")
+    public static Object rangeOfList(MethodHandle original, Object translator, In in, Boolean negated)
+            throws Throwable {
+        return negated && comparesParts(in) ? Optional.empty() : original.invoke(translator, in, negated);
+    }
+
+    /** The rule takes a CASE of NULL to match no branch, which {@code WHEN IS DISTINCT FROM} can. */
+    @Mend("sql/planner/iterative/rule/SimplifyFilterPredicate.simplify")
+    public static Object keepCaseOfNull(MethodHandle original, Match match) throws Throwable {
+        return IrExpressions.isConstantNull(match.operand()) ? Optional.empty() : original.invoke(match);
+    }
+
+    /** The rule turns a year into a range of days or timestamps, and fails for a year that has none. */
+    @Mend("sql/planner/iterative/rule/UnwrapYearInComparison$Visitor.tryUnwrapYear")
+    public static Object keepYearOutOfRange(
+            MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
+            throws Throwable {
+        try {
+            return original.invoke(visitor, operator, left, right);
+        } catch (ArithmeticException | DateTimeException _) {
+            return Optional.empty();
+        }
+    }
+
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */
     @Mend("sql/ir/IrExpressions.mayFail")
     public static boolean mayFail(MethodHandle original, PlannerContext planner, Expression expression)
@@ -125,10 +186,7 @@ public final class ExpressionMends {
         boolean overlooked = switch (expression) {
             case FieldReference field -> IrExpressions.mayFail(planner, field.base());
             case Cast cast -> cast.expression().type().getBaseName().equals(StandardTypes.JSON);
-            default ->
-                comparesParts(expression)
-                        && (IrExpressions.matchComparison(expression) instanceof Comparison.LessThan
-                                || IrExpressions.matchComparison(expression) instanceof Comparison.LessThanOrEqual);
+            default -> ordersParts(expression);
         };
         return overlooked || (boolean) original.invoke(planner, expression);
     }
@@ -223,6 +281,33 @@ public final class ExpressionMends {
             }
         });
         return uses;
+    }
+
+    /**
+     * The code for a simple CASE keeps whether its operand is NULL in a flag that the first test inside a branch clears, and
+     * from then on takes NULL for zero. So we compile it as a searched CASE, over a name for the operand.
+     */
+    @Mend("sql/gen/ExpressionBytecodeCompiler$Visitor.visitMatch")
+    @SuppressWarnings("unchecked") // The context is of the class that this visitor takes.
+    public static Object compileAsSearchedCase(MethodHandle original, Object compiler, Match match, Object context) {
+        Symbol operand = new Symbol(match.operand().type(), "$operand" + OPERANDS.incrementAndGet());
+        List<WhenClause> branches = match.clauses().stream()
+                .map(clause -> new WhenClause(testOf(clause, operand), clause.result()))
+                .toList();
+        Expression searched = new Let(operand, match.operand(), new Case(branches, match.defaultValue()));
+        return ((IrVisitor<?, Object>) compiler).process(searched, context);
+    }
+
+    /** The body of a branch's lambda, whose parameters are what it captures and then the operand. */
+    private static Expression testOf(MatchClause clause, Symbol operand) {
+        List<Symbol> parameters = clause.lambda().arguments();
+        Map<Symbol, Expression> arguments = new HashMap<>(Map.of(parameters.getLast(), operand.toSymbolReference()));
+        for (int index = 0; index < parameters.size() - 1; index++) {
+            arguments.put(parameters.get(index), clause.bind().values().get(index));
+        }
+        return ExpressionSymbolInliner.inlineSymbols(
+                symbol -> arguments.getOrDefault(symbol, symbol.toSymbolReference()),
+                clause.lambda().body());
     }
 
     /** When a plan is copied, the uses of a name that a {@code Let} binds are renamed, and the name itself is not. */

@@ -1,0 +1,15 @@
+# Comparing year(d) with a very large number failed with an internal error
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** `year(d) < 99999999999` failed with "integer overflow". It was found by reading the rule, and seen by hand before the fix.
+
+**Cause.** A rule turns the year into a range of dates, without asking whether there are any.
+
+**Fix.** The comparison then stays as it is written. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.
