@@ -25,7 +25,10 @@ public final class Repairer {
     /** Bounds the effort spent in each round on files that cannot be had, and whose failure is no news. */
     private static final int FAILURES_MAX = 16;
 
-    private final LocalCopies copies;
+    /** Bounds how many files are found to be lost in each round, since each costs reads of the catalog. */
+ private static final int NEW_LOSSES_MAX = 200;
+
+ private final LocalCopies copies;
     private final FileReader reader;
     private final BooleanSupplier diskInTrouble;
     private final RandomGenerator random;
@@ -50,16 +53,20 @@ public final class Repairer {
         if (assigned == null) {
             return;
         }
-        lost.retainAll(new HashSet<>(assigned));
+        
         // The order is fresh each time, so that files which cannot be had do not starve the others.
         List<FileRef> files = new ArrayList<>(assigned);
         Collections.shuffle(files, random);
-        files.sort(Comparator.comparing(lost::contains));
+        if (!lost.isEmpty()) {
+ lost.retainAll(new HashSet<>(files));
+ files.sort(Comparator.comparing(lost::contains));
+ }
+ int lostMax = lost.size() + NEW_LOSSES_MAX;
         boolean refused = diskRefuses && !copies.canWrite();
         int restored = 0;
         int failures = 0;
         for (FileRef file : files) {
-            if (failures == FAILURES_MAX || assignment.get() != null) {
+            if (failures == FAILURES_MAX || lost.size() == lostMax || assignment.get() != null) {
                 break;
             }
             try {

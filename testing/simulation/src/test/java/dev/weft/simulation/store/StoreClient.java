@@ -71,7 +71,8 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
     private void read(StoreLedger.Pinned pin) {
         dawdle();
         for (FileRef file : ledger.reachable(pin.snapshot()).stream().limit(12).toList()) {
-            try {
+ long began = world.now();
+ try {
                 if (file.manifest()) {
                     assertThat(store.readManifest(file).children()).isEqualTo(ledger.children.get(file));
                 } else {
@@ -79,8 +80,9 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
                 }
                 world.count("read");
             } catch (UnreadableFileException e) {
-                assertThat(e.lost() && ledger.holds(pin)).as(e.getMessage()).isFalse();
-                world.count(e.lost() ? "read under a lapsed pin refused" : "read unreachable");
+                boolean disksWereAway = !world.mislaid.isEmpty() || world.disksReturnedAt >= began;
+ assertThat(e.lost() && ledger.holds(pin) && !disksWereAway).as(e.getMessage()).isFalse();
+ world.count("read refused as " + e.reason());
             }
         }
     }

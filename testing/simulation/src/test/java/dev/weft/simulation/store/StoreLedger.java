@@ -1,5 +1,6 @@
 package dev.weft.simulation.store;
 
+import java.util.stream.Stream;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.store.FileRef;
@@ -55,10 +56,10 @@ final class StoreLedger {
         return CopyGroup.in(world.truth(), file.group()).map(CopyGroup::holders).orElse(List.of());
     }
 
-    /** The nodes on which readers would look for the file, and that have it safe and sound. */
+    /** The nodes on which readers would look for the file, and that have it safe and sound, if only on a mislaid disk. */
     List<Node> safeCopies(FileRef file) {
         return holders(file).stream()
-                .flatMap(holder -> world.find(holder.node()).stream())
+                .flatMap(holder -> Stream.concat(world.nodes.stream(), world.mislaid.stream()).filter(node -> node.member.id().equals(holder.node())))
                 .filter(node -> node.disk.keepsSafely(file.toString()))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.weft.simulation.store;
 
+import java.util.stream.Stream;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -37,7 +38,13 @@ final class StoreWorld extends SimulatedWorld {
 
     final List<Node> nodes = new ArrayList<>();
 
-    /** While true, some messages take far longer than anyone waits for them. */
+    /** The nodes whose disks are not mounted just now, and for which empty ones stand in. */
+ final List<Node> mislaid = new ArrayList<>();
+
+ /** When the last mislaid disks were put back. */
+ long disksReturnedAt = -1;
+
+ /** While true, some messages take far longer than anyone waits for them. */
     boolean stragglers;
 
     Node leader;
@@ -95,7 +102,12 @@ final class StoreWorld extends SimulatedWorld {
         return nodes.stream().filter(node -> node.member.id().equals(id)).findFirst();
     }
 
-    boolean delivers(Node from, Node to) {
+    /** The members that take new files, and whose disks work. */
+ Stream<Member> soundMembers() {
+ return Member.allIn(truth()).stream().filter(member -> member.takesWork() && !find(member.id()).orElseThrow().disk.dead);
+ }
+
+ boolean delivers(Node from, Node to) {
         return from == to || Math.max(Math.max(from.cutOffUntil, to.cutOffUntil), to.deafUntil) <= now();
     }
 
