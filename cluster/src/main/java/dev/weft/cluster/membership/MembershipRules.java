@@ -1,5 +1,7 @@
 package dev.weft.cluster.membership;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -12,14 +14,15 @@ public final class MembershipRules {
      * The prefix of the keys that record which node holds each address. Joins contend on these keys only, so that
      * hundreds can join at once.
      */
-    private static final String ADDRESS_PREFIX = "seat/";
+    public static final String ADDRESS_PREFIX = "seat/";
 
     /**
      * Which node listens at an address.
      *
      * @param holder empty once a gateway has been removed, when another may have its vote
-     */
-    private record AddressHolder(Optional<String> holder) {}
+ * @param displaced whether the holder took the address from a member with another disk
+ */
+ private record AddressHolder(Optional<String> holder, boolean displaced) {}
 
     private MembershipRules() {}
 
@@ -38,12 +41,16 @@ public final class MembershipRules {
         snapshot.get(addressKey, AddressHolder.class)
                 .flatMap(AddressHolder::holder)
                 .ifPresent(holder -> change.delete(Member.key(holder)));
-        return change.put(Member.key(after.id()), after)
-                .put(addressKey, new AddressHolder(Optional.of(after.id())))
+        boolean displaced = snapshot.get(addressKey, AddressHolder.class).filter(seat -> seat.displaced() || !seat.holder().orElse(after.id()).equals(after.id())).isPresent();
+ return change.put(Member.key(after.id()), after).put(addressKey, new AddressHolder(Optional.of(after.id()), displaced))
                 .build();
     }
 
-    public static boolean wasRemoved(Snapshot snapshot, Address gateway) {
+    /** The ids of the members that started on another disk than the member before them at their address. */
+ public static Set<String> displacers(Snapshot snapshot) {
+ return snapshot.scan(ADDRESS_PREFIX, AddressHolder.class).stream().filter(AddressHolder::displaced).flatMap(seat -> seat.holder().stream()).collect(Collectors.toSet()); }
+
+ public static boolean wasRemoved(Snapshot snapshot, Address gateway) {
         return snapshot.get(addressKey(gateway), AddressHolder.class)
                 .filter(occupant -> occupant.holder().isEmpty())
                 .isPresent();
@@ -67,7 +74,7 @@ public final class MembershipRules {
                 Transaction.on(snapshot).requireUnchangedUnder(Member.PREFIX).delete(Member.key(id));
         String addressKey = addressKey(member.address());
         return (member.gateway()
-                        ? change.put(addressKey, new AddressHolder(Optional.empty()))
+                        ? change.put(addressKey, new AddressHolder(Optional.empty(), false))
                         : change.delete(addressKey))
                 .build();
     }

@@ -1,5 +1,6 @@
 package dev.weft.store.group;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
@@ -35,17 +35,19 @@ public final class GroupChooser {
 
     private final ClusterNode cluster;
     private final GroupView view;
+ private final StandIns standIns;
     private final Map<Integer, Plan> lastPlanByCopies = new ConcurrentHashMap<>();
 
     public GroupChooser(ClusterNode cluster, GroupView view) {
         this.cluster = cluster;
         this.view = view;
+ this.standIns = new StandIns(cluster);
     }
 
     /**
      * @param salt spreads the files of a writer that holds no data itself
      * @return nothing if too few machines are usable just now
-     * @throws StoreException if the cluster is too small even with all its nodes up, or has none but stand-ins
+     * @throws StoreException if the cluster is too small even with all its nodes up, or has none but {@link StandIns}
      */
     public Optional<Choice> choose(CopyPlacement placement, long salt, Set<String> avoided) {
         Predicate<Member> isUsable =
@@ -66,19 +68,18 @@ public final class GroupChooser {
             List<Member> members = placement.key().isPresent()
                     ? homes.forKey(placement.key().getAsLong())
                     : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
-            Set<String> standIns = standIns(snapshot);
-            if (areAllOn(standIns, members)) {
-                if (areUntriedStandIns(snapshot, usable)) {
-                    return refuseStandIns(isUsable);
-                }
-                members = HomeGroups.withOneOf(
-                        members,
-                        cluster.self().id(),
-                        usable.stream()
-                                .filter(member -> !standIns.contains(member.machine()))
-                                .toList());
-            }
-            Optional<Choice> choice = find(groups, members, placement.copies());
+            Set<String> shaky = standIns.in(snapshot);
+ Predicate<Member> isSteady = member -> !shaky.contains(member.id());
+ if (members.stream().noneMatch(isSteady)) {
+ if (standIns.cameTogether(storing, snapshot)) {
+ refuseIfDisksAreStillMislaid(isUsable);
+ return Optional.empty();
+ }
+ if (storing.stream().anyMatch(isSteady)) {
+members = HomeGroups.withOneOf(members, cluster.self().id(), usable.stream().filter(isSteady).toList());
+ if (members.stream().noneMatch(isSteady)) { return Optional.empty(); }
+ } }
+Optional<Choice> choice = find(groups, members, placement.copies());
             if (choice.isPresent()) {
                 return choice;
             }
@@ -87,57 +88,14 @@ public final class GroupChooser {
         return Optional.empty();
     }
 
-    /**
-     * The machines whose disks have been replaced, and were needed by a group that no live node holds now. Those disks may
-     * only be mislaid. When they are put back, all that the machines took meanwhile goes at once, so a file gets a copy elsewhere if it can.
-     */
-    private Set<String> standIns(Snapshot snapshot) {
-        Set<String> machines = new TreeSet<>();
-        for (CopyGroup group : snapshot.scan(CopyGroup.PREFIX, CopyGroup.class)) {
-            if (group.holders().stream()
-                    .noneMatch(holder ->
-                            isMember(snapshot, holder) && cluster.membership().isAlive(holder.node()))) {
-                group.holders().stream()
-                        .filter(holder -> !isMember(snapshot, holder))
-                        .forEach(holder -> machines.add(holder.machine()));
-            }
-        }
-        return machines;
-    }
+    private void refuseIfDisksAreStillMislaid(Predicate<Member> isUsable) {
+ Snapshot fresh = view.refresh();
+ List<Member> storing = storing(fresh, isUsable);
+ if (standIns.cameTogether(storing, fresh)) {
+ throw new StoreException(Reason.TOO_FEW_MACHINES, "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine".formatted(storing.stream().map(Member::machine).distinct().sorted().collect(joining(", "))));
+ } }
 
-    /**
-     * Whether the nodes all stand in for missing disks, and none has held a file yet. Disks that went missing together have
-     * probably not been mounted, so these nodes take no file. Disks that were replaced one after another are taken to be gone.
-     */
-    private boolean areUntriedStandIns(Snapshot snapshot, List<Member> nodes) {
-        List<String> ids = nodes.stream().map(Member::id).toList();
-        return areAllOn(standIns(snapshot), nodes)
-                && snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
-                        .flatMap(group -> group.holders().stream())
-                        .noneMatch(holder -> !holder.joining() && ids.contains(holder.node()));
-    }
-
-    /** Fails if waiting for other machines is of no use. */
-    private Optional<Choice> refuseStandIns(Predicate<Member> isUsable) {
-        Snapshot fresh = view.refresh();
-        if (areUntriedStandIns(fresh, storing(fresh, isUsable))) {
-            throw new StoreException(
-                    Reason.TOO_FEW_MACHINES,
-                    "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine"
-                            .formatted(String.join(", ", standIns(fresh))));
-        }
-        return Optional.empty();
-    }
-
-    private static boolean isMember(Snapshot snapshot, Holder holder) {
-        return snapshot.get(Member.key(holder.node())).isPresent();
-    }
-
-    private static boolean areAllOn(Set<String> machines, List<Member> members) {
-        return members.stream().map(Member::machine).allMatch(machines::contains);
-    }
-
-    private static long copiesNeeded(CopyPlacement placement, long machines) {
+private static long copiesNeeded(CopyPlacement placement, long machines) {
         if (machines < placement.minCopies()) {
             throw new StoreException(
                     Reason.TOO_FEW_MACHINES,

@@ -389,16 +389,17 @@ final class StoreNodeTest {
     @Test
     void nodesThatAllLackTheirDisksTakeNoWriteUntilWhatIsLostHasBeenDropped() throws IOException {
         start(2);
-        commit("old", CopyPlacement.table());
-        replaceDisks(0, 1);
-        runMaintenance();
+ commit("old", CopyPlacement.table());
+ start(1); // Its disk holds nothing, but is as sure to be put back as the others.
+ replaceDisks(0, 1, 2);
+ runMaintenance();
 
         assertThatThrownBy(() -> commit("new", CopyPlacement.table()))
                 .hasMessageContainingAll("machine-0, machine-1", "Put the disks back");
 
         drop("old");
         runMaintenance();
-        assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(2);
+        assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(3);
     }
 
     @Test

@@ -138,7 +138,7 @@ final class StoreSaboteur {
  return true; }
 
  private Node replace(Node node) {
- world.remove(node); Node successor = world.add(node.member.machine(), node.member.gateway(), node.member.computes());
+ world.remove(node); Node successor = world.add(node.member.address(), node.member.machine(), node.member.gateway(), node.member.computes());
         world.leader = world.leader == node ? successor : world.leader;
  return successor;
     }
@@ -191,9 +191,7 @@ final class StoreSaboteur {
  Node node = world.mislaid.get(index);
  world.remove(standIns.get(index));
  world.leader = world.leader == standIns.get(index) ? node : world.leader;
- world.record(members.get(index));
- world.nodes.add(node);
- world.start(node);
+ world.join(node, members.get(index));
  }
  world.mislaid.clear();
  world.disksReturnedAt = world.now();

@@ -1,5 +1,6 @@
 package dev.weft.simulation.store;
 
+import dev.weft.cluster.membership.MembershipRules;
 import java.util.stream.Stream;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Snapshot;
@@ -74,14 +75,20 @@ final class StoreWorld extends SimulatedWorld {
     }
 
     Node add(String machine, boolean gateway, boolean computes) {
+ return add(new Address(machine, 1 + names), machine, gateway, computes); }
+
+ Node add(Address address, String machine, boolean gateway, boolean computes) {
         String rack = "rack" + machine.hashCode() % 2;
         var node = new Node(new Member(
-                newName("n"), new Address(machine, 1), machine, rack, gateway, computes, 1, 1, Member.State.ACTIVE));
-        record(node.member);
-        nodes.add(node);
-        start(node);
-        return node;
-    }
+                newName("n"), address, machine, rack, gateway, computes, 1, 1, Member.State.ACTIVE));
+        join(node, node.member);
+ return node; }
+
+ /** Starts a node, which displaces any other at its address. */
+ void join(Node node, Member member) {
+ apply(MembershipRules.join(truth(), member));
+ nodes.add(node);
+ start(node); }
 
     void record(Member member) {
         apply(Transaction.on(truth()).put(Member.key(member.id()), member).build());

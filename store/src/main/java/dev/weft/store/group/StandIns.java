@@ -1,0 +1,57 @@
+package dev.weft.store.group;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.MembershipRules;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds the nodes whose disks may be about to go. While some files are only on disks that have been replaced, those disks
+ * may merely be mislaid, as when machines boot without their mounts. Putting them back takes away, at one stroke, all that
+ * was written to the nodes that stood in for them.
+ */
+final class StandIns {
+    private record Displacers(List<Entry> members, Set<String> ids) {}
+
+    private final ClusterNode cluster;
+    private volatile Displacers known = new Displacers(List.of(), Set.of());
+
+    StandIns(ClusterNode cluster) {
+        this.cluster = cluster;
+    }
+
+    /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
+    Set<String> in(Snapshot snapshot) {
+        if (snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream().noneMatch(group -> missesADisk(group, snapshot))) {
+            return Set.of();
+        }
+        List<Entry> members = snapshot.scan(Member.PREFIX);
+        Displacers last = known;
+        if (!last.members().equals(members)) {
+            last = new Displacers(members, MembershipRules.displacers(cluster.catalog().snapshot(MembershipRules.ADDRESS_PREFIX)));
+            known = last;
+        }
+        return last.ids();
+    }
+
+    /**
+     * Whether the nodes all stand in for disks that went missing together, so that none has held a file yet. Disks that
+     * were replaced one after another, with work going on in between, are taken to be gone.
+     */
+    boolean cameTogether(List<Member> nodes, Snapshot snapshot) {
+        List<String> ids = nodes.stream().map(Member::id).toList();
+        return in(snapshot).containsAll(ids)
+                && snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                        .flatMap(group -> group.holders().stream())
+                        .noneMatch(holder -> !holder.joining() && ids.contains(holder.node()));
+    }
+
+    /** Whether a holder has left the cluster, and no other is up to copy from. */
+    private boolean missesADisk(CopyGroup group, Snapshot snapshot) {
+        List<String> members = group.nodes().stream().filter(node -> snapshot.get(Member.key(node)).isPresent()).toList();
+        return members.size() < group.holders().size() && members.stream().noneMatch(cluster.membership()::isAlive);
+    }
+}
