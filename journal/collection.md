@@ -44,7 +44,7 @@ that a node also deletes live files of groups it does not belong to, and it may 
 order older than the last it obeyed, or than the catalog was when it started.
 
 If a manifest cannot be read, its children are unknown. Stopping would let one lost file fill every disk, so the collector
-spares only the files of leases that had begun by then.
+spares only the files of leases that had begun when the entry that names it was written.
 
 ## Cost
 

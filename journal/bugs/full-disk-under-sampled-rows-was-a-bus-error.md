@@ -1,0 +1,15 @@
+# A full disk under the sampled rows was a bus error, which failed the job for good
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** I2, which holds now
+- **Test:** `TemporaryFileTest.takesTheRoomOfMappedMemoryBeforeItIsUsed`, `StoreNodeTest.aReadErrorOnEveryHolderIsNoLoss`
+
+**How it showed.** The job failed with "a fault occurred in an unsafe memory access operation", and the store wrote off a sound copy.
+
+**Cause.** A large segment was mapped over a hole in its file.
+
+**Fix.** Mapped memory comes from `TemporaryFile`, which writes it first and keeps to the reserve, so the job waits and names the disk. A copy whose read failed counts again once it reads well. The first test is of the new class, and was not seen to fail without the fix.
+
+**Cost.** A segment of over 48 MB is written with zeros before it is filled. That was not measured.

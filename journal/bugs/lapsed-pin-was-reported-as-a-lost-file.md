@@ -1,0 +1,15 @@
+# After a long pause of its gateway, a read was told that its data was lost
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** H3, which holds now
+- **Test:** `StoreNodeTest.aReaderWhosePinHasLapsedIsToldToRetry`
+
+**How it showed.** A statement that had begun before a pause of 80 s got "File … is lost", with no advice to retry.
+
+**Cause.** Its pin had lapsed and the file had been collected, which the reader could not tell from a loss.
+
+**Fix.** A reader that finds no copy asks the leader whether anything still needs the file, and if not says that the snapshot has expired. That covers readers on any node, backups, and files of a lease that has ended. A new leader answers only once it has listed the live files. The test forces the lapse. While a manifest that is newer than the file cannot be read, the leader cannot know, and the file is still called lost.
+
+**Cost.** A file is called lost only while a gateway leads. Just after an election the error may take a few seconds.

@@ -1,0 +1,15 @@
+# After a restore past a lost version, the history was silently shorter
+
+- **Area:** store
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** H13, which holds now
+- **Test:** `LostDisksTest.aRestorePastALostVersionNamesTheGapInTheHistory`
+
+**How it showed.** Version 100 had lost every copy. After `RESTORE VERSION 50`, iterations 51 to 100 were absent from `m.history`, with no error.
+
+**Cause.** `SharedContent` fell back to an older version's history, and recorded no gap.
+
+**Fix.** The gap becomes a segment that names the lost manifest. Reading it fails and names the iterations, or succeeds if the manifest is back. The gap does not keep that version alive, because a lost manifest holds up the collection of older files. So once the version has expired, the gap is for good, and remains an error.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# `weft restore` committed versions with one copy, and `min_copies` said 2
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** I3, which holds now
+- **Test:** `LostDisksTest.aLostPartOfTheHistoryHarmsNothingElse`, `StoreNodeTest.aWriteHasTwoCopiesWhileADrainWaitsForAnotherMachine`
+
+**How it showed.** A restore beside a waiting drain wrote one copy of each file, and kept the backup's `min_copies`.
+
+**Cause.** The single copy was that of [the waiting drain](waiting-drain-left-new-files-one-copy.md). The number was copied unread.
+
+**Fix.** In a cluster of several machines a restore now gets two copies or fails. Each version records no more copies than the restore's worst file got, which is 1 on a single machine. A restore with versions also hears from a majority of all members first; no test shows that. Without the fix the test fails at an earlier line, so its check of `min_copies` was not seen to fail.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A job's sampling filled the disk to its last byte
+
+- **Area:** store
+- **Class:** CRASH
+- **State:** fixed
+- **Reproduction:** H14, which holds now
+- **Test:** `TemporaryFileTest`, `ArchitectureTest.everyScratchFileKeepsToTheDisksReserve`
+
+**How it showed.** With 324 MB free, a `TRAIN` took the disk to 0, though 256 MB are kept for the catalog.
+
+**Cause.** Five classes each opened their own scratch file, and none looked at the disk.
+
+**Fix.** Sampled rows, held-out rows, segments, vectors and the executor's spills all use `TemporaryFile`, which asks `DiskReserve` before it grows. Scratch stops above the reserve, by 64 MB and a quarter of its own size, so the node goes on taking files. The job stalls and names the full disk. The tests are of the new class and of its use, so they were not seen to fail without the fix.
+
+**Cost.** A job needs over 320 MB free on a node to write any scratch file there.

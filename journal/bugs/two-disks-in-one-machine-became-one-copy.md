@@ -1,0 +1,15 @@
+# Two disks that ended up in one machine became one copy
+
+- **Area:** store
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `StoreNodeTest.twoDisksThatEndUpInOneMachineBothKeepTheirCopiesUntilThereIsAnother`
+
+**How it showed.** By reading, and then in the test. A disk was moved into its partner's machine, and deleted its copies although no other machine could take them.
+
+**Cause.** `Regrouping` never let two holders on one machine stay.
+
+**Fix.** Both stay until another machine has taken the place of one.
+
+**Cost.** None.
