@@ -1,12 +1,12 @@
 package dev.weft.cluster.membership;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The rules for the catalog's list of members, as pure functions. */
 public final class MembershipRules {
@@ -20,9 +20,9 @@ public final class MembershipRules {
      * Which node listens at an address.
      *
      * @param holder empty once a gateway has been removed, when another may have its vote
- * @param displaced whether the holder took the address from a member with another disk
- */
- private record AddressHolder(Optional<String> holder, boolean displaced) {}
+     * @param displaced whether the holder took the address from a member with another disk
+     */
+    private record AddressHolder(Optional<String> holder, boolean displaced) {}
 
     private MembershipRules() {}
 
@@ -41,16 +41,24 @@ public final class MembershipRules {
         snapshot.get(addressKey, AddressHolder.class)
                 .flatMap(AddressHolder::holder)
                 .ifPresent(holder -> change.delete(Member.key(holder)));
-        boolean displaced = snapshot.get(addressKey, AddressHolder.class).filter(seat -> seat.displaced() || !seat.holder().orElse(after.id()).equals(after.id())).isPresent();
- return change.put(Member.key(after.id()), after).put(addressKey, new AddressHolder(Optional.of(after.id()), displaced))
+        boolean displaced = snapshot.get(addressKey, AddressHolder.class)
+                .filter(seat ->
+                        seat.displaced() || !seat.holder().orElse(after.id()).equals(after.id()))
+                .isPresent();
+        return change.put(Member.key(after.id()), after)
+                .put(addressKey, new AddressHolder(Optional.of(after.id()), displaced))
                 .build();
     }
 
     /** The ids of the members that started on another disk than the member before them at their address. */
- public static Set<String> displacers(Snapshot snapshot) {
- return snapshot.scan(ADDRESS_PREFIX, AddressHolder.class).stream().filter(AddressHolder::displaced).flatMap(seat -> seat.holder().stream()).collect(Collectors.toSet()); }
+    public static Set<String> displacers(Snapshot snapshot) {
+        return snapshot.scan(ADDRESS_PREFIX, AddressHolder.class).stream()
+                .filter(AddressHolder::displaced)
+                .flatMap(seat -> seat.holder().stream())
+                .collect(Collectors.toSet());
+    }
 
- public static boolean wasRemoved(Snapshot snapshot, Address gateway) {
+    public static boolean wasRemoved(Snapshot snapshot, Address gateway) {
         return snapshot.get(addressKey(gateway), AddressHolder.class)
                 .filter(occupant -> occupant.holder().isEmpty())
                 .isPresent();

@@ -1,8 +1,8 @@
 package dev.weft.store.group;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Entry;
@@ -35,13 +35,13 @@ public final class GroupChooser {
 
     private final ClusterNode cluster;
     private final GroupView view;
- private final StandIns standIns;
+    private final StandIns standIns;
     private final Map<Integer, Plan> lastPlanByCopies = new ConcurrentHashMap<>();
 
     public GroupChooser(ClusterNode cluster, GroupView view) {
         this.cluster = cluster;
         this.view = view;
- this.standIns = new StandIns(cluster);
+        this.standIns = new StandIns(cluster);
     }
 
     /**
@@ -69,17 +69,23 @@ public final class GroupChooser {
                     ? homes.forKey(placement.key().getAsLong())
                     : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
             Set<String> shaky = standIns.in(snapshot);
- Predicate<Member> isSteady = member -> !shaky.contains(member.id());
- if (members.stream().noneMatch(isSteady)) {
- if (standIns.cameTogether(storing, snapshot)) {
- refuseIfDisksAreStillMislaid(isUsable);
- return Optional.empty();
- }
- if (storing.stream().anyMatch(isSteady)) {
-members = HomeGroups.withOneOf(members, cluster.self().id(), usable.stream().filter(isSteady).toList());
- if (members.stream().noneMatch(isSteady)) { return Optional.empty(); }
- } }
-Optional<Choice> choice = find(groups, members, placement.copies());
+            Predicate<Member> isSteady = member -> !shaky.contains(member.id());
+            if (members.stream().noneMatch(isSteady)) {
+                if (standIns.cameTogether(storing, snapshot)) {
+                    refuseIfDisksAreStillMislaid(isUsable);
+                    return Optional.empty();
+                }
+                if (storing.stream().anyMatch(isSteady)) {
+                    members = HomeGroups.withOneOf(
+                            members,
+                            cluster.self().id(),
+                            usable.stream().filter(isSteady).toList());
+                    if (members.stream().noneMatch(isSteady)) {
+                        return Optional.empty();
+                    }
+                }
+            }
+            Optional<Choice> choice = find(groups, members, placement.copies());
             if (choice.isPresent()) {
                 return choice;
             }
@@ -89,13 +95,21 @@ Optional<Choice> choice = find(groups, members, placement.copies());
     }
 
     private void refuseIfDisksAreStillMislaid(Predicate<Member> isUsable) {
- Snapshot fresh = view.refresh();
- List<Member> storing = storing(fresh, isUsable);
- if (standIns.cameTogether(storing, fresh)) {
- throw new StoreException(Reason.TOO_FEW_MACHINES, "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine".formatted(storing.stream().map(Member::machine).distinct().sorted().collect(joining(", "))));
- } }
+        Snapshot fresh = view.refresh();
+        List<Member> storing = storing(fresh, isUsable);
+        if (standIns.cameTogether(storing, fresh)) {
+            throw new StoreException(
+                    Reason.TOO_FEW_MACHINES,
+                    "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine"
+                            .formatted(storing.stream()
+                                    .map(Member::machine)
+                                    .distinct()
+                                    .sorted()
+                                    .collect(joining(", "))));
+        }
+    }
 
-private static long copiesNeeded(CopyPlacement placement, long machines) {
+    private static long copiesNeeded(CopyPlacement placement, long machines) {
         if (machines < placement.minCopies()) {
             throw new StoreException(
                     Reason.TOO_FEW_MACHINES,

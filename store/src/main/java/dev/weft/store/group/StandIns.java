@@ -25,13 +25,15 @@ final class StandIns {
 
     /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
     Set<String> in(Snapshot snapshot) {
-        if (snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream().noneMatch(group -> missesADisk(group, snapshot))) {
+        if (snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .noneMatch(group -> missesADisk(group, snapshot))) {
             return Set.of();
         }
         List<Entry> members = snapshot.scan(Member.PREFIX);
         Displacers last = known;
         if (!last.members().equals(members)) {
-            last = new Displacers(members, MembershipRules.displacers(cluster.catalog().snapshot(MembershipRules.ADDRESS_PREFIX)));
+            last = new Displacers(
+                    members, MembershipRules.displacers(cluster.catalog().snapshot(MembershipRules.ADDRESS_PREFIX)));
             known = last;
         }
         return last.ids();
@@ -51,7 +53,9 @@ final class StandIns {
 
     /** Whether a holder has left the cluster, and no other is up to copy from. */
     private boolean missesADisk(CopyGroup group, Snapshot snapshot) {
-        List<String> members = group.nodes().stream().filter(node -> snapshot.get(Member.key(node)).isPresent()).toList();
+        List<String> members = group.nodes().stream()
+                .filter(node -> snapshot.get(Member.key(node)).isPresent())
+                .toList();
         return members.size() < group.holders().size() && members.stream().noneMatch(cluster.membership()::isAlive);
     }
 }

@@ -41,12 +41,7 @@ public final class MaintenanceLeadership {
                         STATUS,
                         _ -> Optional.ofNullable(status)
                                 .orElseThrow(() -> new ClusterException("No round of maintenance has finished here")));
-        cluster.rpc()
-                .handle(
-                        GIVEN_UP,
-                        file -> Optional.ofNullable(storeMaintenance)
-                                .filter(acting -> acting.hasGivenUp(file))
-                                .isPresent());
+        cluster.rpc().handle(GIVEN_UP, this::hasGivenUp);
     }
 
     public void step() {
@@ -69,38 +64,43 @@ public final class MaintenanceLeadership {
      * Decides what to tell the reader of a file that no holder has. The file is lost only if it is still needed. Otherwise
      * it was collected after the reader's pin or lease had lapsed, which only the leader knows.
      */
-    public UnreadableFileException explain(LostFileException absence) {
+    public UnreadableFileException explain(LostFileException absence) throws InterruptedException {
         FileRef file = absence.file();
-        Optional<Member> leader = cluster.membership().leader();
-        try {
-            if (leader.isPresent()) {
-                return cluster.rpc().call(leader.get(), GIVEN_UP, file, PATIENCE)
-                        ? UnreadableFileException.collected(file, absence.machines())
-                        : absence;
-            }
-        } catch (RpcException _) {
-            // Another gateway is taking over.
-        }
-        return UnreadableFileException.unreachable(
-                file,
-                absence.machines(),
-                "no copy was found, and no leading gateway has said whether there should be one");
+        return askLeader(GIVEN_UP, file)
+                .map(givenUp -> givenUp ? UnreadableFileException.collected(file, absence.machines()) : absence)
+                .orElseGet(() -> UnreadableFileException.unreachable(
+                        file,
+                        absence.machines(),
+                        "no copy was found, and no leading gateway has said whether there should be one"));
     }
 
     public StoreStatus status() throws InterruptedException {
+        return askLeader(STATUS, null)
+                .orElseThrow(() -> new CatalogUnavailable(
+                        "The state of the files is not known yet, because no gateway has been leading; try again",
+                        null));
+    }
+
+    private boolean hasGivenUp(FileRef file) {
+        return Optional.ofNullable(storeMaintenance)
+                .filter(_ -> cluster.catalog().isLeader())
+                .flatMap(acting -> acting.hasGivenUp(file))
+                .orElseThrow(() -> new ClusterException("The live files are not known here"));
+    }
+
+    private <Q, R> Optional<R> askLeader(Endpoint<Q, R> endpoint, Q question) throws InterruptedException {
         Deadline deadline = Deadline.after(PATIENCE, cluster.clock());
         while (!deadline.passed()) {
             Optional<Member> leader = cluster.membership().leader();
             try {
                 if (leader.isPresent()) {
-                    return cluster.rpc().call(leader.get(), STATUS, null, deadline.remaining());
+                    return Optional.of(cluster.rpc().call(leader.get(), endpoint, question, deadline.remaining()));
                 }
             } catch (RpcException _) {
                 // Another gateway is taking over.
             }
             cluster.clock().sleep(PAUSE);
         }
-        throw new CatalogUnavailable(
-                "The state of the files is not known yet, because no gateway has been leading; try again", null);
+        return Optional.empty();
     }
 }

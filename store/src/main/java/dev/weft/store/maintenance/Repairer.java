@@ -26,9 +26,9 @@ public final class Repairer {
     private static final int FAILURES_MAX = 16;
 
     /** Bounds how many files are found to be lost in each round, since each costs reads of the catalog. */
- private static final int NEW_LOSSES_MAX = 200;
+    private static final int NEW_LOSSES_MAX = 200;
 
- private final LocalCopies copies;
+    private final LocalCopies copies;
     private final FileReader reader;
     private final BooleanSupplier diskInTrouble;
     private final RandomGenerator random;
@@ -53,15 +53,15 @@ public final class Repairer {
         if (assigned == null) {
             return;
         }
-        
+
         // The order is fresh each time, so that files which cannot be had do not starve the others.
         List<FileRef> files = new ArrayList<>(assigned);
         Collections.shuffle(files, random);
         if (!lost.isEmpty()) {
- lost.retainAll(new HashSet<>(files));
- files.sort(Comparator.comparing(lost::contains));
- }
- int lostMax = lost.size() + NEW_LOSSES_MAX;
+            lost.retainAll(new HashSet<>(files));
+            files.sort(Comparator.comparing(lost::contains));
+        }
+        int lostMax = lost.size() + NEW_LOSSES_MAX;
         boolean refused = diskRefuses && !copies.canWrite();
         int restored = 0;
         int failures = 0;

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -50,7 +51,7 @@ public final class StoreMaintenance {
     private CollectionHorizon lastHorizon = new CollectionHorizon(0, Set.of(), 0);
 
     /** The files of which {@link #live} says whether they are needed, leaving aside the pins of silent nodes. */
-    private volatile CollectionHorizon known = lastHorizon;
+    private volatile Optional<CollectionHorizon> known = Optional.empty();
 
     /** The groups that had every live file in the last round. */
     private Set<Integer> wholeGroups = Set.of();
@@ -80,7 +81,7 @@ public final class StoreMaintenance {
                 snapshot.revision(),
                 rootRevisions(snapshot),
                 manifest -> manifests.apply(manifest).children());
-        known = new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo());
+        known = Optional.of(new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo()));
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
         var horizon = new CollectionHorizon(
                 snapshot.revision(), claimed.openLeases(), uncertainUpTo, laggingGateways.keptUpTo(snapshot));
@@ -98,9 +99,9 @@ public final class StoreMaintenance {
         return status;
     }
 
-    /** Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. Any thread may call this. */
-    boolean hasGivenUp(FileRef file) {
-        return known.covers(file) && !live.contains(file);
+    /** Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. That is not known before the first round. Any thread may call this. */
+    Optional<Boolean> hasGivenUp(FileRef file) {
+        return known.map(horizon -> horizon.covers(file) && !live.contains(file));
     }
 
     /** The earliest revision at which an entry of the snapshot was written that names each root. */

@@ -39,12 +39,16 @@ final class ManifestCache {
     }
 
     Manifest read(FileRef file) {
+        return read(file, reader);
+    }
+
+    Manifest read(FileRef file, Function<FileRef, byte[]> source) {
         if (!file.manifest()) {
             throw new IllegalArgumentException("File " + file + " is not a manifest");
         }
         Manifest manifest = cache.getIfPresent(file);
         if (manifest == null) {
-            manifest = decode(file, ByteBuffer.wrap(reader.apply(file)));
+            manifest = decode(file, ByteBuffer.wrap(source.apply(file)));
             cache.put(file, manifest);
         }
         return manifest;

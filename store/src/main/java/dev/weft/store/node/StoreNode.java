@@ -15,6 +15,7 @@ import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.StoredFile;
 import dev.weft.store.disk.DirectoryDisk;
@@ -82,7 +83,7 @@ public final class StoreNode implements Store {
         locator = new CopyLocator(cluster, executor, copies, view);
         manifestCache = new ManifestCache(this::readAll);
         maintenanceLeadership = new MaintenanceLeadership(
-                cluster, () -> new StoreMaintenance(cluster, executor, manifestCache::read, GRACE, random));
+                cluster, () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, random));
         var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
         new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());
@@ -136,7 +137,7 @@ public final class StoreNode implements Store {
         try {
             reader.read(file, position, into);
         } catch (LostFileException e) {
-            throw maintenanceLeadership.explain(e);
+            throw explained(e);
         }
     }
 
@@ -179,6 +180,24 @@ public final class StoreNode implements Store {
 
     public List<PeriodicTask> periodicTasks() {
         return periodicTasks;
+    }
+
+    private StoreException explained(LostFileException absence) {
+        try {
+            return maintenanceLeadership.explain(absence);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return new StoreException(StoreException.Reason.UNREACHABLE, "Interrupted while reading a file", e);
+        }
+    }
+
+    /** Maintenance reads only files that are needed, and must not wait for its own word on that. */
+    private Manifest readForMaintenance(FileRef manifest) {
+        return manifestCache.read(manifest, file -> {
+            var bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+            reader.read(file, 0, bytes);
+            return bytes.array();
+        });
     }
 
     private FileWriter create(Lease lease, CopyPlacement placement, boolean manifest) {

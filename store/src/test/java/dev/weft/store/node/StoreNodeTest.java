@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -147,14 +148,17 @@ final class StoreNodeTest {
     void tellsUnreachableFromLost() throws IOException {
         start(4);
         FileRef file = commit("t", CopyPlacement.modelVersion());
+        runMaintenance(); // Only the leader can say that a file is still needed.
         Files.delete(copy(0, file));
         nodes.get(1).cluster().close();
+
         assertThatThrownBy(() -> store(2).readAll(file))
                 .hasMessage(
                         "File %s cannot be reached now (machine machine-0 has no good copy; machine machine-1 does not answer); this can be retried",
                         file);
 
         nodes.getFirst().cluster().membership().remove(id(1));
+
         assertThatThrownBy(() -> store(2).readAll(file))
                 .hasMessageContaining(file + " is lost")
                 .isInstanceOfSatisfying(
@@ -389,10 +393,10 @@ final class StoreNodeTest {
     @Test
     void nodesThatAllLackTheirDisksTakeNoWriteUntilWhatIsLostHasBeenDropped() throws IOException {
         start(2);
- commit("old", CopyPlacement.table());
- start(1); // Its disk holds nothing, but is as sure to be put back as the others.
- replaceDisks(0, 1, 2);
- runMaintenance();
+        commit("old", CopyPlacement.table());
+        start(1); // Its disk holds nothing, but is as sure to be put back as the others.
+        replaceDisks(0, 1, 2);
+        runMaintenance();
 
         assertThatThrownBy(() -> commit("new", CopyPlacement.table()))
                 .hasMessageContainingAll("machine-0, machine-1", "Put the disks back");
@@ -400,6 +404,26 @@ final class StoreNodeTest {
         drop("old");
         runMaintenance();
         assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(3);
+    }
+
+    @Test
+    @KnownBug(value = "writes-are-lost-if-disks-replaced-in-turn-return-together", failsWith = "is lost")
+    void aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether() throws IOException {
+        start(2);
+        commit("old", CopyPlacement.table());
+        List<Member> withDisks = List.of(self(0), self(1));
+        for (int node = 0; node < 2; node++) {
+            replaceDisks(node);
+            runMaintenance();
+        }
+        FileRef file = commit("new", CopyPlacement.table());
+
+        for (int node = 0; node < 2; node++) {
+            nodes.set(node, open(cluster.start(withDisks.get(node))));
+        }
+        runMaintenance();
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
     }
 
     @Test
@@ -593,8 +617,8 @@ final class StoreNodeTest {
         Path aside = Files.move(copy(0, file), directory.resolve("aside"));
         Files.delete(copy(1, file));
         restart(0);
-        assertThatThrownBy(() -> store(1).readAll(file)).isInstanceOf(LostFileException.class);
         runMaintenance();
+        assertThatThrownBy(() -> store(1).readAll(file)).isInstanceOf(LostFileException.class);
 
         Files.move(aside, copy(0, file));
 
@@ -633,6 +657,9 @@ final class StoreNodeTest {
                         .isNotInstanceOf(LostFileException.class)
                         .hasMessageContaining("has expired; the statement can be retried");
             }
+
+            restart(0);
+            assertThatThrownBy(() -> store(3).readAll(file)).hasMessageContaining("this can be retried");
         }
     }
 

@@ -34,10 +34,9 @@ public final class SimulatedDisk {
     private SortedMap<String, Inode> durableNames = new TreeMap<>();
     public boolean full;
 
- /** Whether no file can be opened or made. The names can still be listed, as from a cache. */
- public boolean dead;
+    /** Whether no file can be opened or made. The names can still be listed, as from a cache. */
+    public boolean dead;
 
- 
     public boolean failNextSync;
     public boolean failNextSyncOfNames;
 
@@ -57,7 +56,11 @@ public final class SimulatedDisk {
     /** Whether the file is there now, whole, and would be after a power loss. */
     public boolean keepsSafely(String name) {
         Inode inode = names.get(name);
-        return !dead && inode != null && inode == durableNames.get(name) && !inode.rotten && inode.cached == inode.durable;
+        return !dead
+                && inode != null
+                && inode == durableNames.get(name)
+                && !inode.rotten
+                && inode.cached == inode.durable;
     }
 
     public byte[] contents(String name) {
@@ -98,9 +101,13 @@ public final class SimulatedDisk {
         return new Mount(observer);
     }
 
-    private void requireAlive() throws IOException { if (dead) { throw new IOException("Input/output error"); } }
+    private void requireAlive() throws IOException {
+        if (dead) {
+            throw new IOException("Input/output error");
+        }
+    }
 
- private final class Mount implements Disk {
+    private final class Mount implements Disk {
         private final Observer observer;
 
         Mount(Observer observer) {
@@ -109,14 +116,14 @@ public final class SimulatedDisk {
 
         @Override
         public Output create(String name) throws IOException {
- requireAlive();
+            requireAlive();
             names.put(name, new Inode());
             return new Handle(names.get(name), observer);
         }
 
         @Override
         public Input open(String name) throws IOException {
- requireAlive();
+            requireAlive();
             if (!names.containsKey(name)) {
                 throw new NoSuchFileException(name);
             }
@@ -179,7 +186,7 @@ public final class SimulatedDisk {
         @Override
         public void sync() throws IOException {
             observer.duringSync();
- requireAlive();
+            requireAlive();
             if (failNextSync) {
                 failNextSync = false;
                 inode.pagesDropped = true;

@@ -71,8 +71,8 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
     private void read(StoreLedger.Pinned pin) {
         dawdle();
         for (FileRef file : ledger.reachable(pin.snapshot()).stream().limit(12).toList()) {
- long began = world.now();
- try {
+            long began = world.now();
+            try {
                 if (file.manifest()) {
                     assertThat(store.readManifest(file).children()).isEqualTo(ledger.children.get(file));
                 } else {
@@ -81,8 +81,10 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
                 world.count("read");
             } catch (UnreadableFileException e) {
                 boolean disksWereAway = !world.mislaid.isEmpty() || world.disksReturnedAt >= began;
- assertThat(e.lost() && ledger.holds(pin) && !disksWereAway).as(e.getMessage()).isFalse();
- world.count("read refused as " + e.reason());
+                assertThat(e.lost() && ledger.holds(pin) && !disksWereAway)
+                        .as(e.getMessage())
+                        .isFalse();
+                world.count("read refused as " + e.reason());
             }
         }
     }

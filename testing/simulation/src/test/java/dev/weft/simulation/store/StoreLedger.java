@@ -1,6 +1,5 @@
 package dev.weft.simulation.store;
 
-import java.util.stream.Stream;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.store.FileRef;
@@ -12,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What clients have written and pinned, from which follows what the store owes them. */
 final class StoreLedger {
@@ -59,7 +59,8 @@ final class StoreLedger {
     /** The nodes on which readers would look for the file, and that have it safe and sound, if only on a mislaid disk. */
     List<Node> safeCopies(FileRef file) {
         return holders(file).stream()
-                .flatMap(holder -> Stream.concat(world.nodes.stream(), world.mislaid.stream()).filter(node -> node.member.id().equals(holder.node())))
+                .flatMap(holder -> Stream.concat(world.nodes.stream(), world.mislaid.stream())
+                        .filter(node -> node.member.id().equals(holder.node())))
                 .filter(node -> node.disk.keepsSafely(file.toString()))
                 .toList();
     }

@@ -1,14 +1,14 @@
 package dev.weft.simulation.store;
 
-import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Entry;
-import dev.weft.store.group.CopyGroup;
-import java.util.ArrayList;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.store.FileRef;
+import dev.weft.store.group.CopyGroup;
 import io.airlift.log.Logger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +29,18 @@ final class StoreSaboteur {
         FLIPPED_BIT,
         OLD_DISK,
         LOST_DISK,
-        NEW_NODE, DRAIN, ENDLESS_DRAIN, DEAD_DISK, MISLAID_DISKS }
+        NEW_NODE,
+        DRAIN,
+        ENDLESS_DRAIN,
+        DEAD_DISK,
+        MISLAID_DISKS
+    }
 
     private static final Logger log = Logger.get(StoreSaboteur.class);
 
     private static final String KEPT_TABLE = "kept";
 
- private final StoreWorld world;
+    private final StoreWorld world;
     private final StoreLedger ledger;
     private final Map<Node, SimulatedDisk> backups = new HashMap<>();
 
@@ -86,10 +91,18 @@ final class StoreSaboteur {
             }
             case NEW_NODE ->
                 world.add(world.random.nextInt(3) == 0 ? node.member.machine() : world.newName("m"), false, true);
-            case DRAIN -> { return drain(node); }
- case ENDLESS_DRAIN -> { return drainAllBut(node, secondsMax); }
- case DEAD_DISK -> { return killDisk(node); }
- case MISLAID_DISKS -> { return mislayDisks(secondsMax); }
+            case DRAIN -> {
+                return drain(node);
+            }
+            case ENDLESS_DRAIN -> {
+                return drainAllBut(node, secondsMax);
+            }
+            case DEAD_DISK -> {
+                return killDisk(node);
+            }
+            case MISLAID_DISKS -> {
+                return mislayDisks(secondsMax);
+            }
         }
         return true;
     }
@@ -135,16 +148,20 @@ final class StoreSaboteur {
             return false;
         }
         replace(node);
- return true; }
+        return true;
+    }
 
- private Node replace(Node node) {
- world.remove(node); Node successor = world.add(node.member.address(), node.member.machine(), node.member.gateway(), node.member.computes());
+    private Node replace(Node node) {
+        world.remove(node);
+        Node successor =
+                world.add(node.member.address(), node.member.machine(), node.member.gateway(), node.member.computes());
         world.leader = world.leader == node ? successor : world.leader;
- return successor;
+        return successor;
     }
 
     private boolean drain(Node node) {
-        long machinesLeft = world.soundMembers().filter(member -> !member.id().equals(node.member.id()))
+        long machinesLeft = world.soundMembers()
+                .filter(member -> !member.id().equals(node.member.id()))
                 .map(Member::machine)
                 .distinct()
                 .count();
@@ -156,49 +173,66 @@ final class StoreSaboteur {
     }
 
     /** Leaves one machine that is not draining, so that the drain must wait until another is added. */
- private boolean drainAllBut(Node node, int secondsMax) {
- List<CopyGroup> groups = world.truth().scan(CopyGroup.PREFIX, CopyGroup.class);
- boolean someGroupHoldsTwoBack = groups.stream().anyMatch(group -> !group.moving() && group.nodes().size() > 1 && group.nodes().stream().allMatch(id -> world.find(id).isPresent()));
- if (!someGroupHoldsTwoBack || world.soundMembers().noneMatch(node.member::equals)) { return false; }
- world.nodes.stream().filter(other -> other != node).forEach(other -> world.record(other.member.withState(Member.State.DRAINING)));
- after(secondsMax, () -> world.add(world.newName("m"), false, true));
- return true; }
+    private boolean drainAllBut(Node node, int secondsMax) {
+        List<CopyGroup> groups = world.truth().scan(CopyGroup.PREFIX, CopyGroup.class);
+        boolean someGroupHoldsTwoBack = groups.stream()
+                .anyMatch(group -> !group.moving()
+                        && group.nodes().size() > 1
+                        && group.nodes().stream().allMatch(id -> world.find(id).isPresent()));
+        if (!someGroupHoldsTwoBack || world.soundMembers().noneMatch(node.member::equals)) {
+            return false;
+        }
+        world.nodes.stream()
+                .filter(other -> other != node)
+                .forEach(other -> world.record(other.member.withState(Member.State.DRAINING)));
+        after(secondsMax, () -> world.add(world.newName("m"), false, true));
+        return true;
+    }
 
- /** The disk dies for good under a process that lives on, and a spare machine is added. */
- private boolean killDisk(Node node) {
- if (!canSpare(_ -> true)) { return false; }
- node.disk.dead = true;
- world.add(world.newName("m"), false, true);
- return true; }
+    /** The disk dies for good under a process that lives on, and a spare machine is added. */
+    private boolean killDisk(Node node) {
+        if (!canSpare(_ -> true)) {
+            return false;
+        }
+        node.disk.dead = true;
+        world.add(world.newName("m"), false, true);
+        return true;
+    }
 
- /**
- * Every storing node starts on an empty folder while clients go on writing, and later gets its disk back. One table is
- * kept from being dropped meanwhile, since dropping all that is lost is how an operator gives the disks up.
- */
- private boolean mislayDisks(int secondsMax) {
- List<Entry> tables = world.truth().scan("table/");
- if (tables.isEmpty()) { return false; }
- world.apply(Transaction.on(world.truth()).put(KEPT_TABLE, "", tables.getFirst().roots()).build());
- List<Member> members = Member.allIn(world.truth()).stream().filter(Member::computes).toList();
- List<Node> standIns = new ArrayList<>();
- for (Member member : members) {
- Node node = world.find(member.id()).orElseThrow();
- world.mislaid.add(node);
- standIns.add(replace(node));
- }
- world.sleepUpTo(secondsMax);
- for (int index = 0; index < members.size(); index++) {
- Node node = world.mislaid.get(index);
- world.remove(standIns.get(index));
- world.leader = world.leader == standIns.get(index) ? node : world.leader;
- world.join(node, members.get(index));
- }
- world.mislaid.clear();
- world.disksReturnedAt = world.now();
- world.apply(Transaction.on(world.truth()).delete(KEPT_TABLE).build());
- return true; }
+    /**
+     * Every storing node starts on an empty folder while clients go on writing, and later gets its disk back. One table is
+     * kept from being dropped meanwhile, since dropping all that is lost is how an operator gives the disks up.
+     */
+    private boolean mislayDisks(int secondsMax) {
+        List<Entry> tables = world.truth().scan("table/");
+        if (tables.isEmpty()) {
+            return false;
+        }
+        world.apply(Transaction.on(world.truth())
+                .put(KEPT_TABLE, "", tables.getFirst().roots())
+                .build());
+        List<Member> members =
+                Member.allIn(world.truth()).stream().filter(Member::computes).toList();
+        List<Node> standIns = new ArrayList<>();
+        for (Member member : members) {
+            Node node = world.find(member.id()).orElseThrow();
+            world.mislaid.add(node);
+            standIns.add(replace(node));
+        }
+        world.sleepUpTo(secondsMax);
+        for (int index = 0; index < members.size(); index++) {
+            Node node = world.mislaid.get(index);
+            world.remove(standIns.get(index));
+            world.leader = world.leader == standIns.get(index) ? node : world.leader;
+            world.join(node, members.get(index));
+        }
+        world.mislaid.clear();
+        world.disksReturnedAt = world.now();
+        world.apply(Transaction.on(world.truth()).delete(KEPT_TABLE).build());
+        return true;
+    }
 
- /** Whether every file has a second copy that is safe. */
+    /** Whether every file has a second copy that is safe. */
     private boolean canSpare(Predicate<FileRef> hit) {
         return ledger.owed().stream()
                 .filter(hit)

@@ -89,7 +89,7 @@ final class StoreSimulation {
     private void checkHealed() {
         List<Member> members = Member.allIn(world.truth());
         long machines = world.soundMembers().map(Member::machine).distinct().count();
- long racks = world.soundMembers().map(Member::rack).distinct().count();
+        long racks = world.soundMembers().map(Member::rack).distinct().count();
         assertThat(members).allMatch(member -> member.state() == Member.State.ACTIVE || member.gateway(), "drained");
         assertThat(world.truth().scan(LeaseRecord.PREFIX, LeaseRecord.class)).allMatch(LeaseRecord::pins, "for pins");
 
@@ -100,9 +100,14 @@ final class StoreSimulation {
                     .as("machines with %s of %s", file, group)
                     .doesNotHaveDuplicates()
                     .hasSize((int) Math.min(group.copies(), machines));
- assertThat(ledger.safeCopies(file).stream().map(node -> node.member.rack()).distinct()).as("racks with %s of %s", file, group).hasSize((int) racks);
+            assertThat(ledger.safeCopies(file).stream()
+                            .map(node -> node.member.rack())
+                            .distinct())
+                    .as("racks with %s of %s", file, group)
+                    .hasSize((int) racks);
         }
-        for (Node node : world.nodes.stream().filter(node -> !node.disk.dead).toList()) { boolean stores =
+        for (Node node : world.nodes.stream().filter(node -> !node.disk.dead).toList()) {
+            boolean stores =
                     Member.in(world.truth(), node.member.id()).orElseThrow().takesWork();
             assertThat(node.disk.names())
                     .as("files on %s", node.member.id())

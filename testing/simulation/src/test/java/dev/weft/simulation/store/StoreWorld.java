@@ -1,12 +1,11 @@
 package dev.weft.simulation.store;
 
-import dev.weft.cluster.membership.MembershipRules;
-import java.util.stream.Stream;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.machine.SimulatedWorld;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The simulated machines, their network, and the catalog's real state machine. */
 final class StoreWorld extends SimulatedWorld {
@@ -40,12 +40,12 @@ final class StoreWorld extends SimulatedWorld {
     final List<Node> nodes = new ArrayList<>();
 
     /** The nodes whose disks are not mounted just now, and for which empty ones stand in. */
- final List<Node> mislaid = new ArrayList<>();
+    final List<Node> mislaid = new ArrayList<>();
 
- /** When the last mislaid disks were put back. */
- long disksReturnedAt = -1;
+    /** When the last mislaid disks were put back. */
+    long disksReturnedAt = -1;
 
- /** While true, some messages take far longer than anyone waits for them. */
+    /** While true, some messages take far longer than anyone waits for them. */
     boolean stragglers;
 
     Node leader;
@@ -75,20 +75,23 @@ final class StoreWorld extends SimulatedWorld {
     }
 
     Node add(String machine, boolean gateway, boolean computes) {
- return add(new Address(machine, 1 + names), machine, gateway, computes); }
+        return add(new Address(machine, 1 + names), machine, gateway, computes);
+    }
 
- Node add(Address address, String machine, boolean gateway, boolean computes) {
+    Node add(Address address, String machine, boolean gateway, boolean computes) {
         String rack = "rack" + machine.hashCode() % 2;
-        var node = new Node(new Member(
-                newName("n"), address, machine, rack, gateway, computes, 1, 1, Member.State.ACTIVE));
+        var node = new Node(
+                new Member(newName("n"), address, machine, rack, gateway, computes, 1, 1, Member.State.ACTIVE));
         join(node, node.member);
- return node; }
+        return node;
+    }
 
- /** Starts a node, which displaces any other at its address. */
- void join(Node node, Member member) {
- apply(MembershipRules.join(truth(), member));
- nodes.add(node);
- start(node); }
+    /** Starts a node, which displaces any other at its address. */
+    void join(Node node, Member member) {
+        apply(MembershipRules.join(truth(), member));
+        nodes.add(node);
+        start(node);
+    }
 
     void record(Member member) {
         apply(Transaction.on(truth()).put(Member.key(member.id()), member).build());
@@ -110,11 +113,12 @@ final class StoreWorld extends SimulatedWorld {
     }
 
     /** The members that take new files, and whose disks work. */
- Stream<Member> soundMembers() {
- return Member.allIn(truth()).stream().filter(member -> member.takesWork() && !find(member.id()).orElseThrow().disk.dead);
- }
+    Stream<Member> soundMembers() {
+        return Member.allIn(truth()).stream()
+                .filter(member -> member.takesWork() && !find(member.id()).orElseThrow().disk.dead);
+    }
 
- boolean delivers(Node from, Node to) {
+    boolean delivers(Node from, Node to) {
         return from == to || Math.max(Math.max(from.cutOffUntil, to.cutOffUntil), to.deafUntil) <= now();
     }
 
