@@ -61,6 +61,11 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
+    public void doubt(String id) {
+        liveness.doubt(id);
+    }
+
+    @Override
     public Optional<NodeReport> lastReport(String id) {
         return liveness.lastReport(id);
     }

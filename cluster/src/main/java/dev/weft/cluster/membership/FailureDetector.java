@@ -1,5 +1,6 @@
 package dev.weft.cluster.membership;
 
+import java.util.HashSet;
 import dev.weft.cluster.membership.Membership.Change;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class FailureDetector {
     static final Duration JOINING_TIME = Duration.ofSeconds(10);
 
     private final Map<String, Health> members = new TreeMap<>();
+    /** The members that count as down whatever they say, because they cannot be called. */
+    private final Set<String> uncallable = new HashSet<>();
+
     private Duration now = Duration.ZERO;
 
     private record Health(boolean alive, Duration heardAt, Optional<NodeReport> lastReport) {}
@@ -54,6 +58,9 @@ final class FailureDetector {
 
     List<Change> heard(NodeReport report) {
         String id = report.nodeId();
+        if (uncallable.contains(id)) {
+            return List.of();
+        }
         Health before = members.replace(id, new Health(true, now, Optional.of(report)));
         if (before == null) {
             return List.of();
@@ -73,6 +80,20 @@ final class FailureDetector {
         return members.keySet().stream().filter(id -> members.get(id).heardAt().compareTo(cutoff) < 0).toList().stream()
                 .flatMap(id -> gone(id).stream())
                 .toList();
+    }
+
+    /** Takes a member for down until it is {@link #callable}. If half could not be called, the fault would rather be here. */
+    List<Change> uncallable(String id) {
+        if (2 * (uncallable.size() + 1) >= members.size()) {
+            return List.of();
+        }
+        uncallable.add(id);
+        return gone(id);
+    }
+
+    /** Lets the member's next heartbeat count again. */
+    void callable(String id) {
+        uncallable.remove(id);
     }
 
     List<Change> gone(String id) {

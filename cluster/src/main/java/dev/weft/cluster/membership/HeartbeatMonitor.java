@@ -2,6 +2,7 @@ package dev.weft.cluster.membership;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
@@ -39,6 +40,8 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private final FailureDetector detector = new FailureDetector();
     private final Listeners<Change> listeners = new Listeners<>();
     private final BackgroundLoop loop;
+    private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
     private volatile Set<String> down = Set.of();
     private long trackedRevision = -1;
     private long lastTickNanos;
@@ -79,6 +82,40 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
             if (!(e.getCause() instanceof SocketTimeoutException)) {
                 goneUnlessHeardSince(id, before);
             }
+        }
+    }
+
+    @Override
+    public void doubt(String id) {
+        if (doubted.add(id)) {
+            Thread.startVirtualThread(() -> shunUntilItAnswers(id));
+        }
+    }
+
+    private void shunUntilItAnswers(String id) {
+        try {
+            while (!closed && Member.in(catalog.latest(), id).filter(this::missesAProbe).isPresent()) {
+                synchronized (this) {
+                    announce(detector.uncallable(id));
+                }
+                clock.sleep(CHECK_TIMEOUT);
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        } finally {
+            synchronized (this) {
+                detector.callable(id);
+            }
+            doubted.remove(id);
+        }
+    }
+
+    private boolean missesAProbe(Member member) {
+        try {
+            rpc.call(member, CatalogMembership.PROBE, null, CHECK_TIMEOUT);
+            return false;
+        } catch (Unreachable _) {
+            return true;
         }
     }
 
@@ -151,6 +188,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         loop.close();
     }
 }

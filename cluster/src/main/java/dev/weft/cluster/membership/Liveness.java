@@ -15,4 +15,7 @@ public interface Liveness {
     Optional<Address> leader();
 
     Registration onChange(Consumer<Membership.Change> listener);
+
+    /** See {@link Membership#doubt}. A worker has no opinion of its own to change. */
+    default void doubt(String id) {}
 }

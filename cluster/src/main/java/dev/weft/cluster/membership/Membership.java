@@ -37,6 +37,12 @@ public interface Membership {
         return members().stream().filter(member -> isAlive(member.id())).toList();
     }
 
+    /**
+     * Says that calls to a member go unanswered, though its heartbeats arrive. A gateway checks that in the background,
+     * and takes the member for down until it answers again. So do the workers, if the gateway leads.
+     */
+    void doubt(String id);
+
     /** The report in the last heartbeat of a live member. Only gateways have these. */
     Optional<NodeReport> lastReport(String id);
 

@@ -54,6 +54,17 @@ final class FailureDetectorTest {
         assertThat(detector.lastReport("a")).isEmpty();
     }
 
+    @Test
+    void aMemberThatCannotBeCalledIsDownInSpiteOfItsHeartbeats() {
+        detector.track(Set.of("a", "b", "c"));
+        assertThat(detector.uncallable("a")).containsExactly(DOWN);
+        assertThat(detector.heard(report("first boot"))).isEmpty();
+        assertThat(detector.uncallable("b")).as("a second of three").isEmpty();
+
+        detector.callable("a");
+        assertThat(detector.heard(report("first boot"))).containsExactly(UP);
+    }
+
     private List<Change> passSeconds(int seconds) {
         return IntStream.range(0, seconds * 10)
                 .mapToObj(_ -> detector.tick(Duration.ofMillis(100)))

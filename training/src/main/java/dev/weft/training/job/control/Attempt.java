@@ -147,7 +147,7 @@ final class Attempt {
             case DriverEvent.Reported(var report) -> hear(report, now);
             case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
             case DriverEvent.NodeStarting(var _, var node) -> nodes.get(node).heard(now);
-            case DriverEvent.CallUnanswered(var _, var node, long millis) -> missCall(nodes.get(node), millis, now);
+            case DriverEvent.CallUnanswered(var _, var node, long millis) -> missCall(nodes.get(node), millis, now, commands);
             case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
@@ -198,11 +198,12 @@ final class Attempt {
     }
 
     /** A node that stands still answers no call either, but is silent too, and gets its grace from {@link #watch}. */
-    private void missCall(Node node, long unansweredMillis, long now) {
+    private void missCall(Node node, long unansweredMillis, long now, List<DriverCommand> commands) {
         node.uncallableAt = now;
         if (Math.min(unansweredMillis, node.heardAt - node.steadySince) >= UNCALLABLE_MILLIS
                 && now - node.heardAt <= REPORT_GAP_MILLIS_MAX) {
             lose(node, "does not answer calls, though its own get through", now);
+            commands.add(new DriverCommand.Doubt(node.worker.id()));
         }
     }
 

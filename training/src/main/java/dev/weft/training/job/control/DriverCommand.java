@@ -41,6 +41,9 @@ public sealed interface DriverCommand {
      */
     record WriteLosses(long attempt, List<IterationLoss> losses) implements DriverCommand {}
 
+    /** Have the cluster take a node for down while it cannot be called, so that no file is sent to it either. */
+    record Doubt(String node) implements DriverCommand {}
+
     /** Ask the planner whether these workers would be better used, and send {@code LayoutOutdated} if so. */
     record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
 

@@ -210,6 +210,7 @@ final class Driver implements AutoCloseable {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
                 closeAttempt();
             }
+            case DriverCommand.Doubt(var node) -> cluster.membership().doubt(node);
             case DriverCommand.CancelSampling _ -> sampling.cancel();
             case DriverCommand.End(var error) -> end(error, (finisher, run) -> finisher.finish(run, error));
             case DriverCommand.EndUnjudged(var error) ->

@@ -255,6 +255,7 @@ final class JobStateMachineTest {
         world.tell(new DriverEvent.CallUnanswered(1, walledOff.id(), 10_400));
         world.runFor(1_000);
         assertThat(world.crew).hasSize(2).doesNotContain(walledOff);
+        assertThat(world.doubted).containsExactly(walledOff.id());
     }
 
     @Test

@@ -37,6 +37,7 @@ final class World {
     final Set<NodeProcessId> spares = new HashSet<>();
 
     final List<IterationLoss> writtenLosses = new ArrayList<>();
+    final List<String> doubted = new ArrayList<>();
     final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
@@ -159,6 +160,7 @@ final class World {
                 end = Optional.of(new DriverCommand.End(error));
                 unjudged = true;
             }
+            case DriverCommand.Doubt(var node) -> doubted.add(node);
             case DriverCommand.CancelSampling _ -> samplingCancelled = true;
             case DriverCommand.DiscardSpools _ -> {}
         }
