@@ -167,6 +167,11 @@ final class StoreProcess extends SimulatedProcess {
 
     private final class FakeMembership implements Membership {
         @Override
+        public void doubt(String id) {
+            throw new UnsupportedOperationException("Only a job's driver doubts a node");
+        }
+
+        @Override
         public Member self() {
             return node.member;
         }

@@ -222,7 +222,7 @@ final class Referee implements World.Witness {
             // The original may have been replaced since the statement chose it, so it is known by its manifest.
             Expected original = byManifest.get(version.manifest());
             world.check(
-                    history.isEmpty() && original.fingerprint.equals(version.fingerprint()),
+                    Versions.all(before, model).isEmpty() && original.fingerprint.equals(version.fingerprint()),
                     "Promise 3: a clone has other bits than its original");
             history.put(version.number(), original);
             return;
@@ -282,7 +282,8 @@ final class Referee implements World.Witness {
                             > ToyValidator.loss(incumbent.get(), source)
                                     * (1 + model.options().publishing().margin()));
         }
-        boolean excused = judged && (job.stopping() || !destroyed.isEmpty());
+        // Also without a holdout, a result that is lost, or out of reach after a stop, is withheld.
+        boolean excused = eligible && (job.stopping() || !destroyed.isEmpty());
         world.check(
                 moved == ending.published()
                         && moved == ending.unpublishedBecause().isEmpty(),
