@@ -1,9 +1,9 @@
 package dev.weft.cluster.membership;
 
-import java.util.HashSet;
 import dev.weft.cluster.membership.Membership.Change;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -2,7 +2,6 @@ package dev.weft.cluster.membership;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -94,7 +94,10 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
 
     private void shunUntilItAnswers(String id) {
         try {
-            while (!closed && Member.in(catalog.latest(), id).filter(this::missesAProbe).isPresent()) {
+            while (!closed
+                    && Member.in(catalog.latest(), id)
+                            .filter(this::missesAProbe)
+                            .isPresent()) {
                 synchronized (this) {
                     announce(detector.uncallable(id));
                 }

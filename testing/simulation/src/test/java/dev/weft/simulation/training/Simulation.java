@@ -72,6 +72,18 @@ final class Simulation {
     }
 
     private void recover() {
+        if (referee.isAnyDestroyed(referee.filesOf(world.consensus.truth(), ""))
+                && !world.within(RECOVERY_MAX, () -> clients.send("insert", Statements::rewriteSource))) {
+            // Machines that have lost the last copy of a file take no new ones, until their disks are back or what is
+            // lost is dropped. Too few others are left, so the user does as the refusal says.
+            world.count("lost nearly all disks");
+            if (Models.find(world.consensus.truth(), Statements.MODEL).isPresent()) {
+                insist("stop", Statements::stop);
+            }
+            awaitIdle();
+            insist("drop", Statements::dropEverything);
+            insist("insert", Statements::rewriteSource);
+        }
         if (referee.isAnyDestroyed(referee.filesOf(world.consensus.truth(), "job/", "recipe/", "model/", "table/"))) {
             // More disks were lost than a table has copies. A job must end by itself, and only the user can go on from
             // there.

@@ -84,6 +84,16 @@ record Statements(World world, Boot gateway) {
                         ModelChanges.drop(snapshot, Models.get(snapshot, MODEL)).build());
     }
 
+    void dropEverything() {
+        for (Model model : Models.all(gateway.catalog().snapshot())) {
+            gateway.catalog()
+                    .update(snapshot -> ModelChanges.drop(snapshot, model).build());
+        }
+        gateway.catalog()
+                .update(snapshot ->
+                        Transaction.on(snapshot).delete(ToyFeeds.TABLE).build());
+    }
+
     TrainingService.Receipt train(TrainRequest.Extent extent, int commitEvery, int nodes) {
         return train(extent, commitEvery, nodes, true);
     }

@@ -147,7 +147,8 @@ final class Attempt {
             case DriverEvent.Reported(var report) -> hear(report, now);
             case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
             case DriverEvent.NodeStarting(var _, var node) -> nodes.get(node).heard(now);
-            case DriverEvent.CallUnanswered(var _, var node, long millis) -> missCall(nodes.get(node), millis, now, commands);
+            case DriverEvent.CallUnanswered(var _, var node, long millis) ->
+                missCall(nodes.get(node), millis, now, commands);
             case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
