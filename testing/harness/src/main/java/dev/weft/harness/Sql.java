@@ -36,8 +36,10 @@ public final class Sql implements AutoCloseable {
     public static Sql connect(String jdbcUrl, String user) {
         try {
             Connection connection = DriverManager.getConnection(jdbcUrl, user, null);
-            // The statements about models then return their rows.
-            connection.unwrap(TrinoConnection.class).setSessionProperty("training_as_updates", "false");
+            if (connection instanceof TrinoConnection weft) {
+                // The statements about models then return their rows.
+                weft.setSessionProperty("training_as_updates", "false");
+            }
             return new Sql(connection);
         } catch (SQLException e) {
             throw new Failure(e);

@@ -28,7 +28,10 @@ final class RandomSql {
             new Column("s", Type.VARCHAR),
             new Column("f", Type.BOOLEAN));
 
-    /** DuckDB takes NULLs inside rows for equal, so it is given the standard's definition of such a comparison. */
+    /**
+     * Where the dialects differ, a text has Weft's spelling and then DuckDB's. That takes NULLs inside rows for equal, for
+     * one, so it is given the standard's definition of such a comparison.
+     */
     private static final Pattern TWO_SPELLINGS = Pattern.compile("\\{([^{}|]*)\\|([^{}|]*)}");
 
     private final Random random;
@@ -294,6 +297,12 @@ final class RandomSql {
         Supplier<String> whole = () -> expression(Type.BIGINT, scope, random.nextInt(depth));
         if (scope.subqueries() > 0 && chance(type == Type.BOOLEAN ? 3 : 8)) {
             return type == Type.BOOLEAN ? subqueryTest(scope) : scalarSubquery(type, scope);
+        }
+        // A lambda may hold neither an aggregate nor a subquery.
+        if (chance(10)
+                && scope.columns().stream().noneMatch(column -> column.name().contains("("))) {
+            return pick("{TRY(%1$s)|%1$s}", "{transform(ARRAY[0], unused%2$d -> %1$s)[1]|%1$s}")
+                    .formatted(expression(type, new Scope(scope.columns(), 0), depth), aliases++);
         }
         if (chance(type == Type.BOOLEAN ? 6 : 2)) {
             return oneOf(
