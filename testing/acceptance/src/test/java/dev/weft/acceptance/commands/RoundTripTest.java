@@ -97,6 +97,7 @@ final class RoundTripTest {
                 quoted("double", () -> oneOf(Double.longBitsToDouble(random.nextLong()), random.nextDouble(), "NaN")),
                 quoted("decimal(9, 9)", () -> decimal(20, 9)),
                 quoted("decimal(38, 10)", () -> decimal(120, 10)),
+                quoted("number", () -> oneOf(decimal(200, 30), "-Infinity")),
                 new Kind("varchar", () -> text(6)),
                 new Kind("varchar(8)", () -> text(2)),
                 new Kind("char(10)", () -> text(2)),

@@ -44,6 +44,7 @@ public final class ColumnConversion {
     /** The types that Parquet lacks, or that many writers leave as text. */
     private static final Set<String> KEPT_AS_TEXT = Set.of(
             StandardTypes.JSON,
+            StandardTypes.NUMBER,
             StandardTypes.UUID,
             StandardTypes.IPADDRESS,
             StandardTypes.TIME_WITH_TIME_ZONE,

@@ -1,0 +1,15 @@
+# Strings in a pretty-printed array were loaded with their quotes and white space
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** E12, which holds now
+- **Test:** `FieldParserTest.anyWhiteSpaceMayStandAroundAnElement`
+
+**How it showed.** An element after a line break or a tab was stored as it was written.
+
+**Cause.** Only spaces were trimmed.
+
+**Fix.** All four kinds of JSON white space are trimmed, which also mends `null` and an empty array.
+
+**Cost.** None.

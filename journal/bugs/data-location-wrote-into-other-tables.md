@@ -1,0 +1,15 @@
+# A user who might only create Iceberg tables could write into every other table's folder
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Reproduction:** G12, which holds now
+- **Test:** `OtherPeoplesFilesTest.whatIsNotOfferedIsRefusedBeforeItTouchesAFile`, `GuardedClusterTest.anAttachedCatalogIsOpenedByGrants`
+
+**How it showed.** With `data_location` she added rows to a folder of Parquet, and blocked all commits to another table.
+
+**Cause.** Only a new table's `location` was checked.
+
+**Fix.** A table's data must go to its own folder `data`, and its metadata to its own `metadata`. That is checked before a creation, before each change and at each commit, which covers `SET PROPERTIES` and the older names of the property. Only an administrator may give `location` or `data_location` at all. That also closes the cousin in a catalog service, which was tested only on a folder, as the suite has no service. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone. The line in `GuardedClusterTest` was not run without the fix.
+
+**Cost.** Other users cannot give a `location`, even the table's own.

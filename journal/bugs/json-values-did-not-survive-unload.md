@@ -1,0 +1,15 @@
+# A json value came back from unload and load as a string
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** E14, which holds now
+- **Test:** `RoundTripTest.everyValueComesBackUnchanged`, `UnloadTest.whatCouldNotBeReadBackIsRefused`
+
+**How it showed.** `json_extract` found nothing in the loaded values.
+
+**Cause.** `weft unload` treated `json` as text, and quoted it.
+
+**Fix.** It is written as JSON, at any depth. The value `null` is refused where it would be read back as NULL. Without the fixes the round trip fails earlier, at a type that could not be loaded at all.
+
+**Cost.** Format: JSON Lines, and nested values in CSV, hold such a value itself in place of a string.

@@ -1,0 +1,15 @@
+# A load rounded or converted values inside maps and rows that it refuses in a plain column
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** E15, which holds now
+- **Test:** `LoadTest.aValueInAMapIsKeptOrRefusedAsAColumnsIs`, `LoadTest.eachFieldOfAParquetRowIsGuardedByItself`, `FieldParserTest.noValueInAMapIsChanged`
+
+**How it showed.** 1.5 became 2, 7 became true, and 1e300 became Infinity.
+
+**Cause.** Maps went through Trino's lenient cast from JSON, and Parquet's types were compared by counting words in their names.
+
+**Fix.** No value is converted in SQL any more. `FieldParser` reads every type, and `NestedParsers` uses it for each element, key and field. `ColumnConversion` compares a Parquet column with the table's field by field. Keys that become equal, and a key that a row lacks, are refused.
+
+**Cost.** Protocol: the two table functions behind `weft load` have other arguments and results, so the command must be of the gateway's release. A `json` value with a key given twice or over a million elements, and a map of over 250,000 entries, are refused.

@@ -1,0 +1,15 @@
+# DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** E6, which holds now
+- **Test:** `OtherPeoplesFilesTest.whatIsNotOfferedIsRefusedBeforeItTouchesAFile`
+
+**How it showed.** The error said that nothing could be done, and all tables were gone.
+
+**Cause.** The connector drops the tables one by one, and only then asks the metastore to drop the schema.
+
+**Fix.** Statements about schemas are not among the safe operations, so they are refused first. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A slow CREATE OR REPLACE was confirmed though a DROP TABLE had deleted its files
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** E26, which holds now
+- **Test:** `OtherPeoplesFilesTest.aWriteWhoseFilesADropHasDeletedIsNotConfirmed`
+
+**How it showed.** The table was back, and could not be read.
+
+**Cause.** The connector never looks again at a table that it replaces.
+
+**Fix.** The commit checks that the version before its own is still there and of the same table, and that all its new files are. A first version also needs a folder without any version. The test also covers a new table whose folder is deleted meanwhile. By reading, a first version can still lose its files if another table of that name was created and dropped during its write, and it commits between that drop's last listing and its deletions.
+
+**Cost.** None beyond those checks.

@@ -1,0 +1,15 @@
+# unregister_table deleted every version of an Iceberg table in a folder
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** E2, which holds now
+- **Test:** `OtherPeoplesFilesTest.whatIsNotOfferedIsRefusedBeforeItTouchesAFile`
+
+**How it showed.** The procedure promises to delete nothing, but afterwards no program could read the table.
+
+**Cause.** The folder's metastore could not tell this call from a drop, and a folder has no register apart from the files.
+
+**Fix.** A folder offers only the procedures in `FolderChanges`, which stay within one table. A folder of Parquet offers none. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
+
+**Cost.** `register_table`, `unregister_table`, `add_files` and `add_files_from_table` are unknown in a folder. None of them could work there.
