@@ -150,6 +150,7 @@ final class CatalogRecoveryTest {
         cluster.count(0, 30);
         cluster.launch(1);
         await("the gateway to stop answering", () -> !succeeds(cluster.catalog(0)::snapshot));
+        assertThatThrownBy(cluster.catalog(0)::snapshot).hasMessageContaining("its disk is an old copy");
 
         cluster.stop(0, 1);
         cluster.launch(0);

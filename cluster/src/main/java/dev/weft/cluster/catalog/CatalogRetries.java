@@ -28,7 +28,8 @@ public final class CatalogRetries {
                     Thread.sleep(PAUSE);
                     if (deadline.passed()) {
                         throw new CatalogUnavailable(
-                                "The catalog is unavailable, because no majority of the gateways answers; try again",
+                                "The catalog is unavailable, because no majority of the gateways answers; try again"
+                                        + (e instanceof GatewayNotAnswering ? ". " + e.getMessage() : ""),
                                 e);
                     }
                 }

@@ -104,16 +104,16 @@ final class CatalogFolder {
             Path image = survey.image().get().path();
             DurableFiles.replace(image, Files.readAllBytes(image));
         }
+        for (LogSegmentFile unused : Stream.concat(survey.needless().stream(), survey.stranded().stream())
+                .toList()) {
+            Files.delete(unused.path());
+        }
         for (LogSegmentFile segment : survey.segments()) {
             if (segment == survey.segments().getLast()
                     || !segment.isWhole()
                     || segment.namedEnd().isEmpty()) {
                 segment.rewrite();
             }
-        }
-        for (LogSegmentFile unused : Stream.concat(survey.needless().stream(), survey.stranded().stream())
-                .toList()) {
-            Files.delete(unused.path());
         }
         for (ImageFile damaged : survey.damagedImages()) {
             damaged.delete();

@@ -13,7 +13,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * a gap. A file counts as damaged only if it was read and its bytes are wrong.
  *
  * @param segments the segments that make up that history, of which the last may be cut short
- * @param needless segments that the image has replaced, or that are empty
+ * @param needless segments that the image has replaced, or that add no entry
  * @param stranded segments beyond a gap, which can never be applied
  * @param confirmed what the {@link ConfirmedMark} says
  */
@@ -40,7 +40,8 @@ record FolderSurvey(
         List<LogSegmentFile> needless = new ArrayList<>();
         List<LogSegmentFile> stranded = new ArrayList<>();
         for (LogSegmentFile segment : all) {
-            if (segment.isEmpty()) {
+            if (segment.isEmpty()
+                    || (!run.isEmpty() && segment.end() <= run.getLast().end())) {
                 needless.add(segment);
             } else if (!run.isEmpty() && segment.start() == run.getLast().end() + 1) {
                 run.add(segment);

@@ -44,7 +44,7 @@ record LogSegmentFile(
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
 
-    /** Reads all segments in a directory, and returns them in the order of the log. */
+    /** Reads all segments in a directory, and returns them by their starts, the longer first. */
     static List<LogSegmentFile> allIn(Path directory) throws IOException {
         List<LogSegmentFile> segments = new ArrayList<>();
         if (!Files.notExists(directory)) {
@@ -57,7 +57,7 @@ record LogSegmentFile(
                 }
             }
         }
-        segments.sort(comparingLong(LogSegmentFile::start));
+        segments.sort(comparingLong(LogSegmentFile::start).thenComparingLong(segment -> -segment.end()));
         return segments;
     }
 

@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
@@ -148,7 +149,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             }
             RpcMessage<Stamp> answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
             if (replica.whyStopped().isPresent()) {
-                throw ReplicaSupervisor.notAnswering(replica.whyStopped().get());
+                throw new GatewayNotAnswering(replica.whyStopped().get());
             }
             return answer;
         });
@@ -291,10 +292,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private Address requireLeader() {
         Optional<String> reason = supervisor.whyNotAnswering();
         if (reason.isPresent()) {
-            throw ReplicaSupervisor.notAnswering(reason.get());
+            throw new GatewayNotAnswering(reason.get());
         }
         if (replica().isOnlyVoter() && !witnesses().haveSpoken()) {
-            throw ReplicaSupervisor.notAnswering("it has not yet heard from its workers");
+            throw new GatewayNotAnswering("it has not yet heard from its workers");
         }
         return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
     }
@@ -315,7 +316,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             replica.doubt(reason);
         }
         if (replica.doubt().isPresent()) {
-            throw ReplicaSupervisor.notAnswering(replica.doubt().get());
+            throw new GatewayNotAnswering(replica.doubt().get());
         }
         return heard.accept(testimony, latest);
     }

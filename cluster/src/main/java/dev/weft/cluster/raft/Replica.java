@@ -269,6 +269,10 @@ final class Replica implements AutoCloseable {
                 && whyStopped().isEmpty();
     }
 
+    LogPosition applied() {
+        return machine.applied();
+    }
+
     boolean isOnlyVoter() {
         return voters().all().equals(Set.of(self));
     }

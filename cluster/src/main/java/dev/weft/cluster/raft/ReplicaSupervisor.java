@@ -5,6 +5,7 @@ import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
@@ -129,11 +130,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private Opened require() {
-        return running().orElseThrow(() -> notAnswering(whyNotAnswering().orElse("it has only just started")));
-    }
-
-    static ClusterException notAnswering(String reason) {
-        return new ClusterException("This gateway is not answering, because " + reason);
+        return running()
+                .orElseThrow(() -> new GatewayNotAnswering(whyNotAnswering().orElse("it has only just started")));
     }
 
     /**
@@ -159,8 +157,11 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (gateways.size() > 1 || voters.size() > 1) {
             return now.rejoiner.force(clusterId.get());
         }
-        if (!voters.contains(self) && !replica.gate().isShut()) {
-            return RecoveryAnswer.refused("the cluster's gateway has answered at its own address, " + voters);
+        if (!voters.contains(self)) {
+            now.rejoiner.step(clusterId.get());
+            if (!replica.gate().isShut()) {
+                return RecoveryAnswer.refused("the cluster's gateway has answered at its own address, " + voters);
+            }
         }
         Optional<String> obstacle =
                 voters.contains(self) ? replica.doubt() : Optional.of("the cluster's gateway was at " + voters);
@@ -174,7 +175,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void reopenAfter(Replica replica, String reason, FolderChange change) throws InterruptedException {
         synchronized (this) {
             if (opened.replica != replica) {
-                throw notAnswering("its replica has just started again");
+                throw new GatewayNotAnswering("its replica has just started again");
             }
             changeDue = change;
             replica.stop(reason);
@@ -257,6 +258,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         folder.mend(survey, promised.map(Replica.Promises::term).orElse(0L));
         LogPosition last = survey.last();
+        if (onlyCopy && before.filter(old -> !last.reaches(old.applied())).isPresent()) {
+            folder.doubt("its catalog lacks changes that this process has confirmed, so its disk is an old copy");
+        }
         Optional<Replica.Promises> kept = promised.filter(promises -> promises.areKeptBy(last));
         Replica replica = new Replica(
                 folder,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.Extension;
@@ -67,8 +68,13 @@ public final class Monitor implements Extension {
             boolean member = Member.in(cluster.catalog().snapshot(Member.key(self)), self)
                     .isPresent();
             return text(member, member ? "ready" : "no longer a member of the cluster");
-        } catch (ClusterException _) {
-            return text(false, "cannot reach a majority of the gateways");
+        } catch (ClusterException e) {
+            // Anyone may ask, so the reason itself is left to the log.
+            return text(
+                    false,
+                    e.getCause() instanceof GatewayNotAnswering
+                            ? "takes no part in the catalog; its log says why"
+                            : "cannot reach a majority of the gateways");
         }
     }
 

@@ -29,6 +29,12 @@ enum Harm {
     FAIL_DISK(Effect.CORRUPTED, true),
     /** The disk stays full until the rest of the cluster has committed a version. */
     FILL_UNTIL_COMMIT(Effect.DEGRADED, true),
+    /** The leader is paused while the gateways' disks have no byte free, so that the others cannot save their terms. */
+    FILL_AND_ELECT(Effect.DEGRADED, true),
+    /** No write to any file succeeds, not even to the node's log, but the node is never restarted. */
+    FAIL_WRITES(Effect.DEGRADED, false),
+    FAIL_SYNCS(Effect.DEGRADED, false),
+    DELAY_SYNCS(Effect.DEGRADED, false),
     /** Far more joins than can be served. */
     OVERLOAD(Effect.DEGRADED, false),
     /** Two of the attacks that have ended a gateway or locked users out, at once. */

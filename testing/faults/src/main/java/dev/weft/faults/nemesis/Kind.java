@@ -43,6 +43,14 @@ public enum Kind {
     CUT_LEADER_AND_WORKER(Harm.CUT, Victims.LEADER_AND_WORKER, 40, 50, 1),
     OVERLOAD(Harm.OVERLOAD, Victims.ALL_GATEWAYS, 10, 20, 3),
     HOSTILE_CLIENTS(Harm.BESIEGE, Victims.GATEWAY, 8, 16, 4),
+    FAILED_WRITES(Harm.FAIL_WRITES, Victims.GATEWAY, 1, 10, 2),
+    FAILED_WRITES_ALL(Harm.FAIL_WRITES, Victims.ALL_GATEWAYS, 1, 10, 2),
+    FAILED_SYNCS(Harm.FAIL_SYNCS, Victims.GATEWAY, 2, 10, 2),
+    FAILED_SYNCS_ALL(Harm.FAIL_SYNCS, Victims.ALL_GATEWAYS, 2, 10, 2),
+    SLOW_SYNCS(Harm.DELAY_SYNCS, Victims.GATEWAY, 10, 40, 2),
+    SLOW_SYNCS_ALL(Harm.DELAY_SYNCS, Victims.ALL_GATEWAYS, 10, 40, 2),
+    FULL_DISK_ELECTION(Harm.FILL_AND_ELECT, Victims.ALL_GATEWAYS, 10, 20, 2),
+    RECOVER_LONG_BEHIND(Harm.RECOVER_BEHIND, Victims.ALL_GATEWAYS_BUT_ONE, 75, 90, 1),
     CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8);
 
     final Harm harm;
@@ -61,10 +69,12 @@ public enum Kind {
 
     /**
      * The faults that are drawn by default. Clock jumps are left out, because they put a library into every node that
-     * slows it.
+     * slows it. So are the faults of syncs, which need strace.
      */
     public static List<Kind> usual() {
-        return Stream.of(values()).filter(kind -> kind != CLOCK_JUMP).toList();
+        return Stream.of(values())
+                .filter(kind -> kind != CLOCK_JUMP && kind.harm != Harm.FAIL_SYNCS && kind.harm != Harm.DELAY_SYNCS)
+                .toList();
     }
 
     public boolean needsSandbox() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One fault, from the harm to its undoing. The recorded span is the time in which it was fully in force. */
 final class Strike {
@@ -109,6 +110,13 @@ final class Strike {
                 onDisks(Disk::unfill);
             }
             case FILL_UNTIL_COMMIT -> fillUntilCommit(operator);
+            case FILL_AND_ELECT -> fillAndElect(operator);
+            case FAIL_WRITES -> whileHarmed(Node::failWrites);
+            case FAIL_SYNCS -> whileHarmed(Node::failSyncs);
+            case DELAY_SYNCS -> {
+                Duration delay = Duration.ofMillis(random.nextLong(1000, millis));
+                whileHarmed(node -> node.delaySyncs(delay));
+            }
             case OVERLOAD -> besiege(operator, List.of(Attack.JOINS));
             case BESIEGE -> {
                 List<Attack> attacks = new ArrayList<>(List.of(Attack.values()));
@@ -164,6 +172,23 @@ final class Strike {
         }
         holdFrom(start, () -> onDisks(Disk::fill));
         onDisks(Disk::unfill);
+    }
+
+    private void fillAndElect(Operator operator) {
+        String leading = operator.leader().orElse(victims.getFirst().name());
+        List<Node> leader =
+                victims.stream().filter(node -> node.name().equals(leading)).toList();
+        onDisks(Disk::fill);
+        Node.pause(leader);
+        hold(() -> onDisks(Disk::fill));
+        Node.resume(leader);
+        onDisks(Disk::unfill);
+    }
+
+    /** @param harm returns what undoes it */
+    private void whileHarmed(Function<Node, Runnable> harm) {
+        List<Runnable> cures = victims.stream().map(harm).toList();
+        holdUntilHealed(() -> cures.forEach(Runnable::run));
     }
 
     private void besiege(Operator operator, List<Attack> attacks) {

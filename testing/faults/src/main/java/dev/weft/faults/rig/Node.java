@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,47 @@ public final class Node {
                 .map(node -> String.valueOf(node.process.pid()))
                 .toList();
         Command.run("bash", "-c", "kill -" + signal + " " + String.join(" ", ids));
+    }
+
+    /** Makes every write to a file fail, by a limit on the size of files, and returns what lifts that. */
+    public Runnable failWrites() {
+        String id = String.valueOf(process.pid());
+        Command.run("prlimit", "--pid", id, "--fsize=0:").orThrow();
+        return () -> Command.run("prlimit", "--pid", id, "--fsize=unlimited:");
+    }
+
+    public Runnable failSyncs() {
+        return tamperWithSyncs("error=EIO");
+    }
+
+    public Runnable delaySyncs(Duration delay) {
+        return tamperWithSyncs("delay_enter=" + delay.toMillis() + "ms");
+    }
+
+    /** Returns what ends the tampering, and which throws if strace was not at work until then. */
+    private Runnable tamperWithSyncs(String how) {
+        try {
+            Process tracer = new ProcessBuilder(
+                            "strace",
+                            "-f",
+                            "-qq",
+                            "-p",
+                            String.valueOf(process.pid()),
+                            "--trace=fsync,fdatasync",
+                            "--inject=fsync,fdatasync:" + how)
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.DISCARD)
+                    .start();
+            return () -> {
+                if (!tracer.isAlive()) {
+                    throw new IllegalStateException("strace did not stay attached to " + name());
+                }
+                tracer.destroy();
+                tracer.onExit().join();
+            };
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Copies the disk as it is at one instant. */

@@ -4,7 +4,6 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -19,7 +18,6 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SchemaTableName;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,9 +35,6 @@ import java.util.function.Supplier;
  * reads no table costs nothing. Trino sends it to the workers too, where only its id arrives.
  */
 public final class ConnectorScope implements ConnectorTransactionHandle, StatementScope, AutoCloseable {
-    /** How long a statement that has waited for the catalog in vain does not wait for it again. */
-    private static final Duration OUTAGE_REMEMBERED = Duration.ofSeconds(30);
-
     private final String id;
     private final Store store;
     private final Set<String> keysRead = new HashSet<>();
@@ -53,8 +48,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private boolean manyStatements;
     private String user;
     private boolean closed;
-    private CatalogUnavailable outage;
-    private Deadline outageForgotten = Deadline.after(Duration.ZERO);
+    private Optional<Outages.OfStatement> waits = Optional.empty();
 
     @JsonCreator
     public ConnectorScope(@JsonProperty("id") String id) {
@@ -136,7 +130,8 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         }
     }
 
-    synchronized void limitToOneStatement() {
+    synchronized void limitToOneStatement(Outages outages) {
+        waits = Optional.of(outages.new OfStatement());
         oneStatement = true;
     }
 
@@ -212,18 +207,13 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         releases.add(release);
     }
 
-    /** Trino asks again after a listing has failed, and restarts it too, so each wait would add to the one before. */
     private <T> T reachingCatalog(Supplier<T> call) {
-        if (outageForgotten.passed()) {
-            try {
-                return call.get();
-            } catch (CatalogUnavailable e) {
-                outage = e;
-                outageForgotten = Deadline.after(oneStatement ? OUTAGE_REMEMBERED : Duration.ZERO);
-            }
+        try {
+            return waits.isPresent() ? waits.get().unlessKnown(call) : call.get();
+        } catch (CatalogUnavailable e) {
+            throw WeftError.CATALOG_UNAVAILABLE.because(
+                    e.getMessage() + "; nothing was changed, and the statement can be retried", e);
         }
-        throw WeftError.CATALOG_UNAVAILABLE.because(
-                outage.getMessage() + "; nothing was changed, and the statement can be retried", outage);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.scope;
 
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
@@ -18,6 +19,7 @@ public final class OpenScopes {
     private final Store store;
     private final Map<String, ConnectorScope> open = new ConcurrentHashMap<>();
     private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
+    private final Outages outages = new Outages(Clock.SYSTEM);
     private final WriteOutcomes outcomes;
 
     public OpenScopes(Store store, WriteOutcomes outcomes) {
@@ -47,7 +49,7 @@ public final class OpenScopes {
     public ConnectorScope begin(boolean oneStatement) {
         ConnectorScope scope = new ConnectorScope(store);
         if (oneStatement) {
-            scope.limitToOneStatement();
+            scope.limitToOneStatement(outages);
         } else {
             scope.allowManyStatements();
         }

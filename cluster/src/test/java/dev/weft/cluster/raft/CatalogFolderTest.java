@@ -1,0 +1,150 @@
+package dev.weft.cluster.raft;
+
+import static dev.weft.cluster.TestCluster.await;
+import static dev.weft.cluster.TestCluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.SocketRpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Works on copies of the folder of a real gateway, which has an image and three segments. */
+final class CatalogFolderTest {
+    private static final Address SELF = new Address("127.0.0.1", 1);
+
+    @TempDir
+    static Path original;
+
+    @TempDir
+    Path copies;
+
+    @BeforeAll
+    static void runAGateway() {
+        for (int start = 0; start < 3; start++) {
+            try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
+                    var catalog = new RaftCatalog(
+                            original.resolve("raft"), SELF, List.of(SELF), () -> "", rpc, Runnable::run)) {
+                for (int change = 0; change < (start == 0 ? 70 : 5); change++) {
+                    await(
+                            "a commit",
+                            () -> succeeds(() -> catalog.update(snapshot ->
+                                    Transaction.on(snapshot).put("key", 1).build())));
+                }
+            }
+        }
+    }
+
+    /** Each write, sync, rename and deletion fails in turn, which also stands for a crash at that step. */
+    @ParameterizedTest
+    @CsvSource({"nothing,false", "image,false", "middle segment,false", "last segment,false", "middle segment,true"})
+    void mendingThatFailsAtAnyStepKeepsTheHistoryAndTheDamagedFile(String damaged, boolean newLineage)
+            throws IOException {
+        int steps = 0;
+        for (boolean failed = true; failed; steps++) {
+            CatalogFolder folder = copy("copy-" + steps);
+            List<Path> harmed = switch (damaged) {
+                case "image" -> List.of(folder.survey().image().orElseThrow().path());
+                case "middle segment" -> List.of(folder.segments().get(1).path());
+                case "last segment" -> List.of(folder.segments().getLast().path());
+                default -> List.of();
+            };
+            for (Path file : harmed) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+            FolderSurvey before = folder.survey();
+            assertThat(before.lacksConfirmed()).isEqualTo(damaged.endsWith("segment"));
+
+            FailingDisk disk = new FailingDisk(steps);
+            try {
+                prepare(new CatalogFolder(disk.at(folder.root())), newLineage);
+            } catch (IOException _) {
+                FolderSurvey after = folder.survey();
+                if (!newLineage || after.lacksConfirmed()) {
+                    assertThat(after.last()).as("after %d steps", steps).isEqualTo(before.last());
+                    assertThat(after.lacksConfirmed()).isEqualTo(before.lacksConfirmed());
+                }
+                prepare(folder, newLineage);
+            }
+            failed = disk.hasFailed();
+
+            FolderSurvey mended = folder.survey();
+            assertThat(mended.casualties()).isEmpty();
+            assertThat(
+                            newLineage
+                                    ? mended.last().reaches(before.last())
+                                    : mended.last().equals(before.last()))
+                    .isTrue();
+            for (Path file : harmed) {
+                assertThat(folder.root().getParent())
+                        .isDirectoryRecursivelyContaining("glob:**/damaged-*/" + file.getFileName());
+            }
+        }
+        assertThat(steps).isGreaterThan(10);
+    }
+
+    /** After a failed sync, the old files may hold bytes that are only in the system's cache. */
+    @Test
+    void theNewestSegmentAndImageAreWrittenAnew() throws IOException {
+        CatalogFolder folder = copy("copy");
+        Object segment = fileKey(folder.segments().getLast().path());
+        Path image = folder.survey().image().orElseThrow().path();
+        Object imageKey = fileKey(image);
+        // The links keep the old files' keys from being used again.
+        Files.createLink(copies.resolve("segment"), folder.segments().getLast().path());
+        Files.createLink(copies.resolve("image"), image);
+
+        prepare(folder, false);
+
+        assertThat(fileKey(folder.segments().getLast().path())).isNotEqualTo(segment);
+        assertThat(fileKey(image)).isNotEqualTo(imageKey);
+    }
+
+    @Test
+    void aSegmentThatIsThereUnderTwoNamesIsKept() throws IOException {
+        CatalogFolder folder = copy("copy");
+        LogPosition last = folder.survey().last();
+        LogSegmentFile middle = folder.segments().get(1);
+        Files.copy(middle.path(), middle.path().resolveSibling("log_inprogress_" + middle.start()));
+
+        prepare(folder, false);
+
+        assertThat(folder.survey().last()).isEqualTo(last);
+    }
+
+    private static void prepare(CatalogFolder folder, boolean newLineage) throws IOException {
+        if (newLineage) {
+            folder.beginLineage(SELF);
+        }
+        FolderSurvey survey = folder.survey();
+        folder.mend(survey, 0);
+        folder.openMark(survey, true);
+    }
+
+    private static Object fileKey(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    }
+
+    private CatalogFolder copy(String name) throws IOException {
+        try (Stream<Path> paths = Files.walk(original)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copies.resolve(name).resolve(original.relativize(path)));
+            }
+        }
+        return new CatalogFolder(copies.resolve(name).resolve("raft"));
+    }
+}
