@@ -128,7 +128,7 @@ record CatalogFiles(Path cluster) {
 
     /** The gateway's first image hangs, and it applies nothing meanwhile, since the file is a pipe without a reader. */
     Fault hangFirstImage() throws IOException, InterruptedException {
-        List<Path> pipes = IntStream.range(1, 12)
+        List<Path> pipes = IntStream.range(1, 30)
                 .boxed()
                 .flatMap(term -> IntStream.range(63, 75)
                         .mapToObj(index -> logs().resolveSibling("sm/draft-snapshot.%d_%d.tmp".formatted(term, index))))

@@ -45,7 +45,6 @@ final class CatalogRecoveryTest {
     @Test
     void aRecoveryWithoutTheOnlySurvivorIsRefused() throws IOException {
         start(3, 0);
-        assertThat(cluster.recoveryFailure()).startsWith("Nothing was recovered");
         cluster.stop(0, 1, 2);
         cluster.wipe(1);
         cluster.wipe(2);
@@ -57,6 +56,7 @@ final class CatalogRecoveryTest {
         cluster.launch(0);
         cluster.recover();
         assertThat(cluster.get(1, "key")).contains("first");
+        assertThat(cluster.recoveryFailure()).startsWith("Nothing was recovered");
     }
 
     @Test

@@ -20,7 +20,7 @@ import java.util.UUID;
  */
 final class Witnesses {
     /** How long to wait at the start for workers that do not speak. One that speaks later is still believed. */
-    private static final Duration HEARING = Duration.ofSeconds(2);
+    private static final Duration HEARING = Duration.ofSeconds(5);
 
     private final String process = UUID.randomUUID().toString();
     private final long revisionAtStart;

@@ -1,0 +1,15 @@
+# A gateway that was frozen during a recovery served the lost history as current
+
+- **Area:** catalog
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** B21, which holds now
+- **Test:** `CatalogRecoveryTest.aGatewayThatMissedARecoveryNeverShowsItsHistoryAndRejoins`
+
+**How it showed.** It showed changes that had been given up, and missed confirmed ones, until the new log had passed its own.
+
+**Cause.** A read waited only for the index of the leader's last commit, and the lost history was the longer one.
+
+**Fix.** A read now waits for that commit's term and index. Every term of a new lineage comes after all those of the old. The gateway then [sets its history aside](gateway-never-rejoined-after-a-recovery.md).
+
+**Cost.** The call for the leader's last commit has changed.

@@ -1,0 +1,15 @@
+# One failed write to the catalog's log stopped the catalog until someone restarted it
+
+- **Area:** catalog
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** B1 and H9, which hold now
+- **Test:** `GatewayDiskTest.aFailedWriteToEveryLogNeedsNoRestart`
+
+**How it showed.** After a second of failing writes, or a disk that was full when the log needed a segment, every statement failed for good.
+
+**Cause.** Ratis then refuses every later write, but calls itself alive, and the supervisor believed it.
+
+**Fix.** The state machine hears of the failure, and stops the replica: it applies nothing more, and no answer of it gets out. Another is opened as soon as the disk allows. `/ready` and the clients' errors say that this gateway takes no part.
+
+**Cost.** None.

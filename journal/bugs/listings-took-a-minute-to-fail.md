@@ -1,0 +1,15 @@
+# Without a majority, listings took up to 76 s to fail
+
+- **Area:** catalog
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** H8, which holds now
+- **Test:** `UnattendedTest.withoutAMajorityListingsFailWithinTheDocumentedTimeAndJobsAreStillShown`, `OutagesTest`
+
+**How it showed.** `SHOW SCHEMAS` took 55 s, and the listings that JDBC tools send took longer.
+
+**Cause.** Trino restarted each five times, and every restart and every look at the attached catalogs waited five seconds.
+
+**Fix.** A statement that has waited in vain does not wait again for half a minute. The list of attached catalogs, which already fell back to the last one known, does so at once for 20 s after a wait in vain, as long as there is no leader.
+
+**Cost.** A listing no longer outlasts an outage of over five seconds by its restarts.

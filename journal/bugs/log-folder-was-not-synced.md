@@ -1,0 +1,15 @@
+# The folder of the catalog's log was not synced after a segment or a term was saved
+
+- **Area:** catalog
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** none that fails without the fix, since ext4 and XFS hide the fault
+
+**How it showed.** It was found by reading, and has never been seen.
+
+**Cause.** Ratis syncs its files but not their directory, so on some file systems a power loss can take a new segment with confirmed entries.
+
+**Fix.** Before each sync of the log, the directory is synced if the segments' names have changed. It is also synced before a vote is given or asked for, and after an image has been received.
+
+**Cost.** One listing of a small directory for each sync of the log, and one more sync for each segment and vote.

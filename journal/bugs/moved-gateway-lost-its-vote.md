@@ -1,0 +1,15 @@
+# A gateway's folder at another address silently became a worker, and its seat could never be filled
+
+- **Area:** catalog
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** B15, which holds now
+- **Test:** `CatalogRecoveryTest.aGatewayBecomesAWorkerOnlyOnceItIsDrained`
+
+**How it showed.** Two votes of three were left, `weft status` exited with 0, and there was nothing to drain.
+
+**Cause.** Joining moved the member and deleted its old seat, which only a drain vacates.
+
+**Fix.** A node that the catalog knows as a gateway does not start as a worker, and says to drain it first. That also covers a gateway that fails to resolve its own name. A seat that an older release has already deleted is not mended, and `weft status` does not point out a vacant one.
+
+**Cost.** None.

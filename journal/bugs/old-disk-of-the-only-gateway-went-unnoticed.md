@@ -1,0 +1,16 @@
+# After a single gateway was put back to an old disk, what it confirmed afterwards was lost too
+
+- **Area:** catalog
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** B17, which holds now
+- **Test:** `CatalogRecoveryTest.theOnlyGatewayOnAnOldDiskConfirmsNothingUntilTheOperatorDecides`, `CatalogRecoveryTest.aWorkerThatComesLateStillShowsUpAnOldDisk`
+
+**How it showed.** The workers ignored the older catalog, and wrote to a copy group that it no longer had. A version that was committed then could never be read.
+
+**Cause.** Nothing compared the workers' revisions with the gateway's.
+
+**Fix.** Each worker is a `Witness`: it remembers, also on its disk, the latest revision that it was shown and by which process. A gateway that hears of one from an earlier process beyond what it found at its start answers nothing more, also after a restart, until `weft recover` begins a lineage or the newer disk is back.
+The cousin was a worker that comes only after the catalog has counted past its revision. It still stops the gateway, unless that has been restarted since. Old disks under most of several gateways still go unnoticed.
+
+**Cost.** The only gateway waits at its start until its workers have spoken, for five seconds at most. Each of them makes two more calls a second, and writes `cluster/seen.json` at most every two seconds.

@@ -1,0 +1,16 @@
+# The only gateway could never change its address
+
+- **Area:** catalog
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** B24, which holds now
+- **Test:** `CatalogRecoveryTest.theOnlyGatewayMovesToAnotherAddress`
+
+**How it showed.** It waited for ever for its own old address, and `weft recover` claimed a success and changed nothing.
+
+**Cause.** Voters are addresses, and only a leader could change them.
+
+**Fix.** It says what it waits for, and `weft recover` appends one entry that makes it the only voter, in a new lineage. That is refused if the old address answers. It is not automatic, because a copy of the folder that someone starts elsewhere would then command the real workers.
+Several gateways can still move only one at a time. If they are all renamed at once, they name the addresses that they wait for, and `weft recover` fails.
+
+**Cost.** None.

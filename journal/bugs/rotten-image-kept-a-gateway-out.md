@@ -1,0 +1,15 @@
+# A flipped bit in the leader's image kept a replaced gateway out
+
+- **Area:** catalog
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** B13, which holds now
+- **Test:** `GatewayDiskTest.aLeaderWhoseFilesHaveRottedStillFillsAnEmptyGateway`
+
+**How it showed.** The leader sent the image five times a second, and the newcomer refused it each time.
+
+**Cause.** A running gateway never read its files again.
+
+**Fix.** `FolderScrubber` reads them every ten seconds, or less often if they are large, and saves a fresh image from memory if one is damaged. For the cousin, a rotten segment that a follower needs, the leader also reopens its replica, which then starts without that segment.
+
+**Cost.** Up to a hundredth of one core on each gateway.
