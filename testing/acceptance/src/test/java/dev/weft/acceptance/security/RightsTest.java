@@ -232,6 +232,23 @@ final class RightsTest {
     }
 
     @Test
+    void aNewUserInheritsNothingFromADroppedOneOfTheSameName() {
+        Sql first = user("temp");
+        run(
+                admin,
+                "GRANT administrators TO temp",
+                "CREATE SCHEMA left_behind",
+                "CREATE VIEW left_behind.v AS SELECT 1 x",
+                model("inherited", "(" + PATIENTS + ")"));
+        run(first, "CREATE OR REPLACE VIEW left_behind.v AS SELECT 2 x", "TRAIN MODEL inherited TO VERSION 1");
+        admin.run("DROP USER temp");
+
+        assertThatThrownBy(() -> user("temp")).hasMessageContaining("left_behind.v");
+        admin.run("DROP VIEW left_behind.v");
+        assertThat(user("temp").rows("SELECT model FROM system.jobs")).isEmpty();
+    }
+
+    @Test
     void everyExportAndGrantHasItsLine() throws Exception {
         user("exporter");
         for (String name : List.of("pricing", "fraud")) {

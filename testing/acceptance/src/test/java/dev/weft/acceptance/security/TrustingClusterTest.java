@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
@@ -132,20 +133,20 @@ final class TrustingClusterTest {
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {
             reader.execute("CREATE TABLE balances AS SELECT 1 amount");
-            HttpRequest.Builder request = HttpRequest.newBuilder(
-                            cluster.server(0).resolve("/v1/statement"))
+            HttpRequest.Builder request = HttpRequest.newBuilder(cluster.server(0).resolve("/v1/statement"))
                     .headers("X-Trino-User", "quitter", "X-Trino-Catalog", "weft", "X-Trino-Schema", "main")
                     .POST(HttpRequest.BodyPublishers.ofString(update));
-            // The statement cannot finish while its last page, with the count of rows, has not been acknowledged.
-            String page;
-            do {
-                page = client.send(request.build(), HttpResponse.BodyHandlers.ofString())
-                        .body();
-                Matcher next = Pattern.compile("\"nextUri\":\"([^\"]+)").matcher(page);
-                assertThat(next.find()).as(page).isTrue();
-                request.uri(URI.create(next.group(1))).GET();
-            } while (!page.contains("/executing/"));
-            Await.until("the write is made", () -> reader.longValue("SELECT amount FROM balances") == 2);
+            while (!follow(client, request).contains("/executing/")) {}
+            // A commit waits for a client that has been silent for long, but one that fetched the last page could not cancel.
+            Stopwatch silence = Stopwatch.createStarted();
+            Await.until("the write is made", () -> {
+                boolean made = reader.longValue("SELECT amount FROM balances") == 2;
+                if (!made && silence.elapsed().toSeconds() >= 5) {
+                    follow(client, request);
+                    silence.reset().start();
+                }
+                return made;
+            });
             client.send(request.DELETE().build(), HttpResponse.BodyHandlers.discarding());
 
             String outcome = "SELECT outcome FROM system.audit WHERE user = 'quitter' AND outcome <> 'running'";
@@ -208,6 +209,19 @@ final class TrustingClusterTest {
         }
         Await.until("each is logged", () -> node.log().split("Internal authentication failed").length > 500);
         assertThat(node.log().length() - before).isLessThan(500_000);
+    }
+
+    /** Sends a request about a statement, turns it into the request for the next page if there is one, and returns the page. */
+    private static String follow(HttpClient client, HttpRequest.Builder request)
+            throws IOException, InterruptedException {
+        String page = client.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                .body();
+        assertThat(page).doesNotContain("errorCode");
+        Matcher next = Pattern.compile("\"nextUri\":\"([^\"]+)").matcher(page);
+        if (next.find()) {
+            request.uri(URI.create(next.group(1))).GET();
+        }
+        return page;
     }
 
     private String send(int node, String request, String... headers) throws IOException {

@@ -27,6 +27,7 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.StandardErrorCode;
@@ -161,8 +162,27 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                     || Accounts.find(change.snapshot(), account.name(), account.kind())
                             .isEmpty()) {
                 Accounts.create(change, account);
+                requireNoViewRunsAs(change.snapshot(), account.name());
             }
         });
+    }
+
+    /** A view runs with the rights of whoever last replaced it, who need not own it. Those must not become a new user's. */
+    private static void requireNoViewRunsAs(Snapshot snapshot, String name) {
+        if (!Accounts.isFormerUser(snapshot, name)) {
+            return;
+        }
+        for (String schema : Tables.schemas(snapshot)) {
+            Tables.relations(snapshot, schema).forEach((viewName, relation) -> {
+                if (relation instanceof Relation.View view
+                        && view.decoded().getOwner().equals(Optional.of(name))) {
+                    throw new TrinoException(
+                            StandardErrorCode.ALREADY_EXISTS,
+                            "The view %s runs as a dropped user named '%s'; replace or drop it first"
+                                    .formatted(viewName, name));
+                }
+            });
+        }
     }
 
     /** Takes back all that was granted to a dropped user or role, in as many transactions as that takes. */

@@ -122,7 +122,7 @@ public final class Permissions {
      */
     public boolean sees(Job job) {
         return administrator
-                || job.terms().user().equals(user)
+                || started(job)
                 || modelOf(job).filter(this::sees).isPresent();
     }
 
@@ -200,6 +200,14 @@ public final class Permissions {
         return Models.find(snapshot, job.terms().model())
                 .filter(model ->
                         job.id() > Rights.of(snapshot, Models.key(model.name())).since());
+    }
+
+    /** Whether the job is this user's, and not that of a dropped user of the same name. */
+    private boolean started(Job job) {
+        return job.terms().user().equals(user)
+                && Accounts.find(current, user)
+                        .filter(account -> job.id() > account.since())
+                        .isPresent();
     }
 
     private boolean holds(Rights rights, Set<Privilege> anyOf) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.accounts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Optional;
 import java.util.Set;
 
@@ -8,8 +9,9 @@ import java.util.Set;
  *
  * @param password empty for all but users, and for {@link Accounts#ADMIN} until it is first changed
  * @param roles those granted directly
+ * @param since the revision of the catalog at which the name passed from a dropped user to this account, or 0
  */
-public record Account(int format, String name, Kind kind, Optional<PasswordHash> password, Set<String> roles) {
+public record Account(int format, String name, Kind kind, Optional<PasswordHash> password, Set<String> roles, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long since) {
     private static final int FORMAT = 1;
 
     public enum Kind {
@@ -31,14 +33,18 @@ public record Account(int format, String name, Kind kind, Optional<PasswordHash>
     }
 
     public static Account bare(String name, Kind kind) {
-        return new Account(FORMAT, name, kind, Optional.empty(), Set.of());
+        return new Account(FORMAT, name, kind, Optional.empty(), Set.of(), 0);
     }
 
     Account withPassword(PasswordHash hash) {
-        return new Account(FORMAT, name, kind, Optional.of(hash), roles);
+        return new Account(FORMAT, name, kind, Optional.of(hash), roles, since);
     }
 
     Account withRoles(Set<String> others) {
-        return new Account(FORMAT, name, kind, password, others);
+        return new Account(FORMAT, name, kind, password, others, since);
+    }
+
+    Account withSince(long revision) {
+        return new Account(FORMAT, name, kind, password, roles, revision);
     }
 }

@@ -54,6 +54,12 @@ public final class Accounts {
         return find(snapshot, name).filter(account -> account.kind() == kind);
     }
 
+    public static boolean isFormerUser(Snapshot snapshot, String name) {
+        return snapshot.get(PREFIX + name, Account.class)
+                .filter(account -> account.kind() == Kind.FORMER_USER)
+                .isPresent();
+    }
+
     /** All users or all roles, in the order of their names. */
     public static List<Account> all(Snapshot snapshot, Kind kind) {
         Map<String, Account> all = new TreeMap<>(BUILT_IN);
@@ -83,7 +89,8 @@ public final class Accounts {
         if (find(change.snapshot(), name).isPresent()) {
             throw new TrinoException(ALREADY_EXISTS, "A user or role named '%s' already exists".formatted(name));
         }
-        if (change.snapshot().get(PREFIX + name).isPresent() && ownsAnything(change.snapshot(), name)) {
+        boolean reused = isFormerUser(change.snapshot(), name);
+        if (reused && ownsAnything(change.snapshot(), name)) {
             throw new TrinoException(
                     ALREADY_EXISTS, "A dropped user named '%s' still owns something; see SHOW GRANTS".formatted(name));
         }
@@ -91,7 +98,7 @@ public final class Accounts {
             throw new TrinoException(TRANSACTION_CONFLICT, "'%s' is still being dropped; try again".formatted(name));
         }
         Rights.requireAllUnchanged(change.requireUnchangedUnder(PREFIX));
-        put(change, account);
+        put(change, reused ? account.withSince(change.snapshot().revision()) : account);
     }
 
     public static void setPassword(Transaction.Builder change, String user, PasswordHash password) {

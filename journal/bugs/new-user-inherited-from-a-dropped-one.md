@@ -1,0 +1,15 @@
+# A new user inherited the jobs and the views' rights of a dropped user of the same name
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `RightsTest.aNewUserInheritsNothingFromADroppedOneOfTheSameName`
+
+**How it showed.** It was found by reading. The new user saw the old one's jobs in `system.jobs`, and a view that the old one had replaced without owning it ran with the new one's rights.
+
+**Cause.** A name was reserved only while it owned something, and jobs and views know their users by name alone.
+
+**Fix.** The name also stays reserved while a view runs as it. An account that reuses a name records the revision at which it did, and only later jobs are its own. The engine's list of recent queries, which a gateway keeps for minutes, still goes by the name alone.
+
+**Cost.** An account's record has a new field, `since`.
