@@ -10,6 +10,6 @@
 
 **Cause.** Trino serves that page for up to a second after it has forgotten the query, and an unknown query was taken for unrestricted.
 
-**Fix.** A page of a query that the engine does not know is cut, however the query came to be forgotten. The system's own queries are judged by the query itself, without a lookup.
+**Fix.** A page of a query that the engine does not know is cut, however the query came to be forgotten. The system's own queries are judged by the query itself, without a lookup. The test needs the new interface, so it was seen to fail with the old rule put back, not on the old build.
 
 **Cost.** In that last second, an ordinary statement's page loses its figures and its error's text too.

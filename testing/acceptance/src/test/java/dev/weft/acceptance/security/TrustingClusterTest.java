@@ -133,11 +133,13 @@ final class TrustingClusterTest {
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {
             reader.execute("CREATE TABLE balances AS SELECT 1 amount");
-            HttpRequest.Builder request = HttpRequest.newBuilder(cluster.server(0).resolve("/v1/statement"))
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            cluster.server(0).resolve("/v1/statement"))
                     .headers("X-Trino-User", "quitter", "X-Trino-Catalog", "weft", "X-Trino-Schema", "main")
                     .POST(HttpRequest.BodyPublishers.ofString(update));
             while (!follow(client, request).contains("/executing/")) {}
-            // A commit waits for a client that has been silent for long, but one that fetched the last page could not cancel.
+            // A commit waits for a client that has been silent for long, but one that fetched the last page could not
+            // cancel.
             Stopwatch silence = Stopwatch.createStarted();
             Await.until("the write is made", () -> {
                 boolean made = reader.longValue("SELECT amount FROM balances") == 2;

@@ -121,9 +121,7 @@ public final class Permissions {
      * Whether the user may see the job's progress. Its errors count as a part of {@link #seesSourceOf(Job) the source}.
      */
     public boolean sees(Job job) {
-        return administrator
-                || started(job)
-                || modelOf(job).filter(this::sees).isPresent();
+        return administrator || started(job) || modelOf(job).filter(this::sees).isPresent();
     }
 
     /** Whether there is anywhere that the user could put rows. */

@@ -11,7 +11,13 @@ import java.util.Set;
  * @param roles those granted directly
  * @param since the revision of the catalog at which the name passed from a dropped user to this account, or 0
  */
-public record Account(int format, String name, Kind kind, Optional<PasswordHash> password, Set<String> roles, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long since) {
+public record Account(
+        int format,
+        String name,
+        Kind kind,
+        Optional<PasswordHash> password,
+        Set<String> roles,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long since) {
     private static final int FORMAT = 1;
 
     public enum Kind {
