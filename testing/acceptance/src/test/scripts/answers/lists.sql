@@ -42,3 +42,24 @@ FROM odd ORDER BY id;
 > id | zero | clock | moment | itself | in_array
 > 1 | true | true | true | false | false
 > 2 | NULL | NULL | false | true | true
+
+-- A row that holds a NULL is unknown only to the items that its other fields match.
+CREATE TABLE pairs AS SELECT * FROM (VALUES (1, 8, NULL), (2, 1, NULL), (3, 1, 2)) x(id, a, b);
+> changed: 3
+SELECT id, (a, b) IN ((1, 2), (7, 7)) AS constants, (a, b) IN ((1, 2), (id + 50, 7)) AS mixed, (a, b) = (1, 2) OR (a, b) = (7, 7) AS spelled_out,
+    ARRAY[a, b] IN (ARRAY[1, 2], ARRAY[7], NULL) AS with_null, IF(id < 3, (a, b)) IN ((id, 1), (id, 2)) AS computed
+FROM pairs ORDER BY id;
+> id | constants | mixed | spelled_out | with_null | computed
+> 1 | false | false | false | NULL | false
+> 2 | NULL | NULL | NULL | NULL | false
+> 3 | true | true | true | true | NULL
+DELETE FROM pairs WHERE (a, b) NOT IN ((1, 2), (id + 50, 7));
+> changed: 1
+
+-- To compute one item changes neither the value that is looked for, nor whether a NULL was met.
+SELECT id, a IN (id + 10, nullif(id + 10, 0)) AS neither, a IN (nullif(id + 10, 0), NULL) AS unknown,
+    a IN (id - 1, CASE id + 1 WHEN 0 THEN 1 ELSE 50 END) AS matched
+FROM pairs ORDER BY id;
+> id | neither | unknown | matched
+> 2 | false | NULL | true
+> 3 | false | NULL | false

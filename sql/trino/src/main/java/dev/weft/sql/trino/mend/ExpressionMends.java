@@ -1,5 +1,14 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
+import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.TypeUtils;
+import io.trino.spi.block.BlockBuilder;
+import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.sql.gen.ExpressionBytecodeCompiler;
+import io.trino.metadata.Metadata;
+import io.trino.sql.ir.Constant;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import io.airlift.slice.Slice;
@@ -56,8 +65,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Mends the rules by which Trino simplifies, copies and compiles expressions. */
 public final class ExpressionMends {
-    /** Numbers the names that we give to operands, since one CASE may lie inside another. */
+    /** Numbers the names that we give to operands, since one expression may lie inside another. */
     private static final AtomicLong OPERANDS = new AtomicLong();
+
+    /** How the name of a value before {@code IN} begins, once its list has been mended. */
+    private static final String LISTED = "$listed";
 
     private ExpressionMends() {}
 
@@ -296,6 +308,50 @@ public final class ExpressionMends {
                 .toList();
         Expression searched = new Let(operand, match.operand(), new Case(branches, match.defaultValue()));
         return ((IrVisitor<?, Object>) compiler).process(searched, context);
+    }
+
+    /**
+     * The code for a list has two faults. It shares its variables with the code of its items, which overwrites them. And it
+     * looks a value up by its hash, which says nothing about a row or an array that holds a NULL. So we leave it only
+     * constants, and values without NULLs, and compare all else with {@code =}.
+     */
+    @Mend("sql/gen/ExpressionBytecodeCompiler$Visitor.visitIn")
+    @SuppressWarnings("unchecked") // The context is of the class that this visitor takes.
+    public static Object lookUpOnlyPlainValues(MethodHandle original, Object compiler, In in, Object context)
+            throws Throwable {
+        Type type = in.value().type();
+        List<Expression> constants = in.valueList().stream().filter(Constant.class::isInstance).toList();
+        boolean isPlain = constants.size() == in.valueList().size() && !Equality.canBeUnknown(type);
+        if (isPlain || (in.value() instanceof Reference named && named.name().startsWith(LISTED))) {
+            return original.invoke(compiler, in, context);
+        }
+        Metadata metadata = PrivateField.<Metadata>of(ExpressionBytecodeCompiler.class, "metadata")
+                .get(PrivateField.of(compiler.getClass(), "this$0").get(compiler));
+        Symbol name = new Symbol(type, LISTED + OPERANDS.incrementAndGet());
+        Expression value = name.toSymbolReference();
+        List<Expression> tests = new ArrayList<>();
+        if (!constants.isEmpty()) {
+            tests.add(amongConstants(metadata, value, constants));
+        }
+        in.valueList().stream()
+                .filter(item -> !(item instanceof Constant))
+                .forEach(item -> tests.add(IrExpressions.comparison(metadata, ComparisonOperator.EQUAL, value, item)));
+        return ((IrVisitor<?, Object>) compiler).process(new Let(name, in.value(), IrUtils.or(tests)), context);
+    }
+
+    /** A value that holds a NULL is looked for in an array, since code for each of many constants would not fit in a method. */
+    private static Expression amongConstants(Metadata metadata, Expression value, List<Expression> constants) {
+        Type type = value.type();
+        if (!Equality.canBeUnknown(type)) {
+            return new In(value, constants);
+        }
+        BlockBuilder elements = type.createBlockBuilder(null, constants.size());
+        constants.forEach(constant -> TypeUtils.writeNativeValue(type, elements, ((Constant) constant).value()));
+        Expression array = new Constant(new ArrayType(type), elements.build());
+        return IrExpressions.ifExpression(
+                IrExpressions.call(metadata.resolveOperator(OperatorType.INDETERMINATE, List.of(type)), value),
+                IrExpressions.call(metadata.resolveBuiltinFunction("contains", fromTypes(array.type(), type)), array, value),
+                new In(value, constants));
     }
 
     /** The body of a branch's lambda, whose parameters are what it captures and then the operand. */

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.preempt.Checkpoint;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
 
 import io.airlift.slice.Slice;
@@ -70,6 +71,21 @@ public final class FunctionMends {
                 .filter(position -> seen.add(array, position))
                 .toArray();
         return array.copyPositions(firsts, 0, firsts.length);
+    }
+
+    /** The function fails where a comparison is unknown. The mended lists of rows need the answer that {@code IN} gives. */
+    @Mend("operator/scalar/ArrayContains.contains")
+    public static Boolean contains(MethodHandle original, MethodHandle equal, Block array, Object value) throws Throwable {
+        boolean unknown = false;
+        for (int position = 0; position < array.getPositionCount(); position++) {
+            Checkpoint.pass();
+            Boolean found = array.isNull(position) ? null : (Boolean) equal.invoke(array, position, value);
+            if (Boolean.TRUE.equals(found)) {
+                return true;
+            }
+            unknown |= found == null;
+        }
+        return unknown ? null : false;
     }
 
     /** One of Trino's matchers never finds a character of the pattern that takes two {@code char}s, such as an emoji. */

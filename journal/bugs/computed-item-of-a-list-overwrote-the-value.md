@@ -1,0 +1,15 @@
+# A NULLIF or a CASE among the items of an IN list changed the answer for the other items
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/lists.sql`, `DifferentialTest`
+
+**How it showed.** The comparison with DuckDB found a `NOT IN` with a NULL among its items that passed rows. `a IN (id + 10, nullif(id + 10, 0))` was true for any `a`.
+
+**Cause.** Trino compiles the items before it reserves its own variables, so they share them with the value that is looked for, and with the note that a NULL was met.
+
+**Fix.** Only constants stay in the compiled list, and other items are compared with `=`. The other generators that use such variables were read: those of rows, arrays, fields and names reserve theirs first. The wrong answers were seen by hand before the fix. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None that was noticed.
