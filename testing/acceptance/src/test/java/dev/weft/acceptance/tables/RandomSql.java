@@ -367,8 +367,16 @@ final class RandomSql {
                                         expression(Type.VARCHAR, scope, depth - 1),
                                         not,
                                         pick("a%", "%b", "_", "%_b%", "1", "%")),
-                        () -> "{(%1$s, %2$s) IN ((%3$s, %4$s), (%5$s, %6$s))|(%1$s = %3$s AND %2$s = %4$s) OR (%1$s = %5$s AND %2$s = %6$s)}".formatted(value.get(), number.get(), constant(type), constant(Type.BIGINT), value.get(), constant(Type.BIGINT)),
-() -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
+                        () ->
+                                "{(%1$s, %2$s) IN ((%3$s, %4$s), (%5$s, %6$s))|(%1$s = %3$s AND %2$s = %4$s) OR (%1$s = %5$s AND %2$s = %6$s)}"
+                                        .formatted(
+                                                value.get(),
+                                                number.get(),
+                                                constant(type),
+                                                constant(Type.BIGINT),
+                                                value.get(),
+                                                constant(Type.BIGINT)),
+                        () -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
                                 .formatted(value.get(), number.get(), value.get(), number.get()))
                 + ")";
     }

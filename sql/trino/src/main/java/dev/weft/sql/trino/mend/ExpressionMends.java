@@ -1,32 +1,32 @@
 package dev.weft.sql.trino.mend;
 
-import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
-import io.trino.spi.function.OperatorType;
-import io.trino.spi.type.ArrayType;
-import io.trino.spi.type.TypeUtils;
-import io.trino.spi.block.BlockBuilder;
-import dev.weft.sql.trino.reflect.PrivateField;
-import io.trino.sql.gen.ExpressionBytecodeCompiler;
-import io.trino.metadata.Metadata;
-import io.trino.sql.ir.Constant;
 import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
+import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.trino.Session;
+import io.trino.metadata.Metadata;
+import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.expression.Variable;
+import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeUtils;
 import io.trino.spi.type.VarcharType;
 import io.trino.sql.PlannerContext;
+import io.trino.sql.gen.ExpressionBytecodeCompiler;
 import io.trino.sql.ir.Bind;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Case;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.ComparisonOperator;
+import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
 import io.trino.sql.ir.ExpressionTreeRewriter;
@@ -320,7 +320,8 @@ public final class ExpressionMends {
     public static Object lookUpOnlyPlainValues(MethodHandle original, Object compiler, In in, Object context)
             throws Throwable {
         Type type = in.value().type();
-        List<Expression> constants = in.valueList().stream().filter(Constant.class::isInstance).toList();
+        List<Expression> constants =
+                in.valueList().stream().filter(Constant.class::isInstance).toList();
         boolean isPlain = constants.size() == in.valueList().size() && !Equality.canBeUnknown(type);
         if (isPlain || (in.value() instanceof Reference named && named.name().startsWith(LISTED))) {
             return original.invoke(compiler, in, context);
@@ -350,7 +351,8 @@ public final class ExpressionMends {
         Expression array = new Constant(new ArrayType(type), elements.build());
         return IrExpressions.ifExpression(
                 IrExpressions.call(metadata.resolveOperator(OperatorType.INDETERMINATE, List.of(type)), value),
-                IrExpressions.call(metadata.resolveBuiltinFunction("contains", fromTypes(array.type(), type)), array, value),
+                IrExpressions.call(
+                        metadata.resolveBuiltinFunction("contains", fromTypes(array.type(), type)), array, value),
                 new In(value, constants));
     }
 

@@ -1,8 +1,8 @@
 package dev.weft.sql.trino.mend;
 
-import dev.weft.sql.preempt.Checkpoint;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
 
+import dev.weft.sql.preempt.Checkpoint;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
 import io.trino.spi.block.Block;
@@ -75,7 +75,8 @@ public final class FunctionMends {
 
     /** The function fails where a comparison is unknown. The mended lists of rows need the answer that {@code IN} gives. */
     @Mend("operator/scalar/ArrayContains.contains")
-    public static Boolean contains(MethodHandle original, MethodHandle equal, Block array, Object value) throws Throwable {
+    public static Boolean contains(MethodHandle original, MethodHandle equal, Block array, Object value)
+            throws Throwable {
         boolean unknown = false;
         for (int position = 0; position < array.getPositionCount(); position++) {
             Checkpoint.pass();
