@@ -1,0 +1,15 @@
+# One schedule that counted its source held up all the others
+
+- **Area:** jobs
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** C3 and G16, which both hold now
+- **Test:** `StuckWorkTest.aScheduleThatCountsForEverSaysSoHoldsUpNoOtherAndEndsWhenItIsDropped`
+
+**How it showed.** While a schedule `FOR n EPOCHS` counted its rows, no other model started, and none said why. Dropping the schedule or the model did not end the count.
+
+**Cause.** One thread fired all schedules, one after another.
+
+**Fix.** `CronRunner` gives each time that comes a thread of its own. It interrupts that thread, which cancels the scan, when the schedule is dropped or replaced or the gateway loses the lead. A slow analysis, or any failure, likewise affects only its own schedule. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+
+**Cost.** Schedules that are due together now check and count at the same time.

@@ -1,0 +1,15 @@
+# A check of held-out rows that was always refused made the job train the same iterations for ever
+
+- **Area:** jobs
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** C13, which holds now
+- **Test:** `DiagnosisTest`, `JobEndingTest.aCommandThatKeepsFailingThoughTheClusterIsWellFailsTheJob`
+
+**How it showed.** The job went back to its last commit, trained up to the check, and was refused again.
+
+**Cause.** The refusal came from another node, and so counted as a fault of the cluster. Failed commits were never counted.
+
+**Fix.** `Diagnosis` judges another node's failure by what was thrown there, so the job fails at once with the refusal. The cousins, any other failure that recurs in a commit, an opening or a node's start, [fail it the fifth time](failing-source-was-scanned-for-ever.md). `CREATE MODEL` does not check the limit itself. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# `dedicated = true` in the shared `node.conf` took over half of every worker's training memory
+
+- **Area:** jobs
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** H6, which holds now
+- **Test:** `SharedSettingsTest`
+
+**How it showed.** A worker of 12 GB had a training budget of 3.2 GB, not 7.2 GB.
+
+**Cause.** The launcher gave a dedicated gateway's heap to every node with that option, though only a gateway heeds it.
+
+**Fix.** With that option, the launcher first asks the program whether this node is among the gateways. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+
+**Cost.** A node with that option starts one more short-lived JVM.
