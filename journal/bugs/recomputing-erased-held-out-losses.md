@@ -10,6 +10,6 @@
 
 **Cause.** The version got the history of the replay, which makes no checks.
 
-**Fix.** It keeps its own history, timings included, unless that is lost too.
+**Fix.** It keeps its own history, timings included, unless that is lost too. Without the fixes the test fails earlier, for its dropped source, so it was not seen to fail for this reason.
 
 **Cost.** None.

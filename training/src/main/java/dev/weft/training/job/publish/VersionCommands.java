@@ -70,7 +70,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Version original = Versions.get(pin.snapshot(), model, selector);
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
             new SharedContent(store).requireTwoCopies(original);
-            // Early stopping counts on in the clone, which therefore needs the best version too.
+            // Early stopping counts on in the clone, which therefore needs the best version too. If that is lost, the
+            // clone says so when it stops.
             Optional<HoldoutTrend> trend = original.trend()
                     .filter(_ -> clone.options().validation().orElseThrow().patience() > 0)
                     .filter(_ -> new TrainingRecipe(recipe.after(), clone, recipe.source()).isSameCourseAs(recipe))
@@ -78,7 +79,9 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                             .isPresent());
             Optional<Version> best = trend.filter(known -> known.bestVersion() != original.number())
                     .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
+                    .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
                     .map(version -> version.clonedFrom(model.name(), version.trend()));
+            best.ifPresent(new SharedContent(store)::requireTwoCopies);
             Version first = original.clonedFrom(model.name(), trend).endingJob();
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);

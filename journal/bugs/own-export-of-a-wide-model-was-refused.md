@@ -1,0 +1,15 @@
+# Weft refused to import its own export of a very wide model
+
+- **Area:** models
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** case a of F12, which holds now
+- **Test:** `SafetensorsTest`
+
+**How it showed.** With 196,608 inputs the header had 17.7 MB, and the import said "This is not a safetensors file".
+
+**Cause.** Headers were limited to 16 MB.
+
+**Fix.** The limit is the format's own, and the header's [memory is accounted for](header-of-an-import-ended-the-gateway.md). The test was not run without the fix.
+
+**Cost.** None.
