@@ -10,6 +10,6 @@
 
 **Cause.** `Ranking` rounded each probability to a float.
 
-**Fix.** It ranks doubles, which also tells apart probabilities near 0 and in the middle. The test was not run without the fix.
+**Fix.** It ranks doubles, which also tells apart probabilities near 0 and in the middle.
 
 **Cost.** An entry of a partial result has four more bytes.

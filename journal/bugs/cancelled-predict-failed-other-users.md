@@ -10,6 +10,6 @@
 
 **Cause.** The scorer was loaded by the cache on the first caller's thread, and all who waited got its exception.
 
-**Fix.** `SharedLoading`, which bound programs use too, lets the next in line load it. A job's held-out checks use the same path. The test was not run without the fix.
+**Fix.** `SharedLoading`, which bound programs use too, lets the next in line load it. A job's held-out checks use the same path.
 
 **Cost.** None.

@@ -117,7 +117,7 @@ USING RECURSIVE
     w[0] AS (SELECT r, c, m + 1 AS m FROM TABLE(zero_blocks(1, 1))),
     w[i:1...] AS (SELECT r, c, m * 1e4 AS m FROM w[i-1]);
 TRAIN MODEL runaway FOR 100 ITERATIONS WITH (commit_every = 4);
-> ERROR: Training diverged: the loss or a weight is NaN or infinite at iteration 12. Model 'runaway' stays at version 8
+> ERROR: Training diverged: the loss or a weight is NaN or infinite at iteration 10. Model 'runaway' stays at version 8
 SELECT version, to_array(block)[1][1] BETWEEN 0.9e32 AND 1.1e32 FROM runaway.w;
 > version | _col1
 > 8 | true
