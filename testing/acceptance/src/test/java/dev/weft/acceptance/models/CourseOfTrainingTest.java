@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,6 +104,24 @@ final class CourseOfTrainingTest {
         assertThat(row(sql, "TRAIN MODEL upper_printed TO VERSION 10"))
                 .containsEntry("fingerprint", end.get("fingerprint"))
                 .containsEntry("holdout_loss", end.get("holdout_loss"));
+    }
+
+    @Test
+    @KnownBug(value = "holdout-keeps-copies-together-that-come-later", failsWith = "the largest error of a risk")
+    void aShareDividesTheCopiesOfRowsThatBeginToRepeatAfterTheModelWasCreated() {
+        String shipments =
+                "SELECT 'carrier ' || CAST(n %% 20 AS varchar) AS carrier, %s AS kg, n / 20 %% 10 < 3 AS late FROM TABLE(sequence(1, 40000)) t(n)";
+        sql.execute("CREATE TABLE shipments AS " + shipments.formatted("sin(n)"));
+        sql.execute(
+                "CREATE MODEL repeating_later WITH (label = 'late', holdout = 0.3, batch_size = 2048, hidden = ARRAY[], learning_rate = 0.03) AS TABLE shipments");
+        sql.execute("DELETE FROM shipments");
+        sql.execute("INSERT INTO shipments " + shipments.formatted("0e0"));
+        sql.execute("TRAIN MODEL repeating_later TO VERSION 200");
+        assertThat(
+                        sql.doubleValue(
+                                "SELECT max(abs(probabilities[2] - 0.3)) FROM TABLE(predict('repeating_later', TABLE(shipments)))"))
+                .as("the largest error of a risk")
+                .isLessThan(0.15);
     }
 
     private static void create(String model, String options) {
