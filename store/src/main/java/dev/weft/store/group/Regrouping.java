@@ -26,6 +26,9 @@ public final class Regrouping {
 
         /** Whether the holder has lacked some of the group's copies for the grace period, because its disk takes none. */
         boolean hasFailed(String node, CopyGroup group);
+
+ /** Whether the node is among the {@link StandIns}, and so must not push out a holder that is not. */
+ boolean standsIn(String node);
     }
 
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -50,7 +53,7 @@ public final class Regrouping {
                 new ArrayList<>(group.holders().stream().map(this::whereItIsNow).toList());
         List<Holder> staying = new ArrayList<>();
         List<Holder> fullFirst =
-                holders.stream().sorted(comparing(Holder::joining)).toList();
+                holders.stream().sorted(comparing(Holder::joining).thenComparing(holder -> disks.standsIn(holder.node()))).toList();
         for (Holder holder : fullFirst) {
             if (staying.size() < group.copies()
                     && isSound(holder, group)
@@ -86,10 +89,10 @@ public final class Regrouping {
     /** Lets holders stay whose place nobody can take. One that is silent or failing may yet recover, and a drain must not leave one copy. */
     private void keepUnreplaced(CopyGroup group, List<Holder> holders, List<Holder> staying) {
         int copiesMin = Math.min(2, group.copies());
-        // A drain would otherwise wait for copies that such a holder cannot make.
-        boolean drainCanEnd = staying.size() >= copiesMin && holders.stream().anyMatch(this::isDraining);
-        for (Holder holder : holders) {
-            int wanted = isDraining(holder) || (drainCanEnd && !isSound(holder, group)) ? copiesMin : group.copies();
+        // A node that is to give up its copies would otherwise wait for some that such a holder cannot make.
+ boolean moveCanEnd = staying.size() >= copiesMin && holders.stream().anyMatch(holder -> isDraining(holder) || (isSound(holder, group) && !staying.contains(holder)));
+for (Holder holder : holders) {
+            int wanted = isDraining(holder) || (moveCanEnd && !isSound(holder, group)) ? copiesMin : group.copies();
             if (members.containsKey(holder.node()) && staying.size() < wanted && fits(holder.machine(), staying)) {
                 staying.add(holder);
             }

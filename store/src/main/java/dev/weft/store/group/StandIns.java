@@ -13,18 +13,18 @@ import java.util.Set;
  * may merely be mislaid, as when machines boot without their mounts. Putting them back takes away, at one stroke, all that
  * was written to the nodes that stood in for them.
  */
-final class StandIns {
+public final class StandIns {
     private record Displacers(List<Entry> members, Set<String> ids) {}
 
     private final ClusterNode cluster;
     private volatile Displacers known = new Displacers(List.of(), Set.of());
 
-    StandIns(ClusterNode cluster) {
+    public StandIns(ClusterNode cluster) {
         this.cluster = cluster;
     }
 
     /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
-    Set<String> in(Snapshot snapshot) {
+    public Set<String> in(Snapshot snapshot) {
         if (snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
                 .noneMatch(group -> missesADisk(group, snapshot))) {
             return Set.of();

@@ -1,5 +1,6 @@
 package dev.weft.store.maintenance;
 
+import dev.weft.store.group.StandIns;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -23,13 +24,15 @@ final class GroupMover {
     private record Place(String node, int group) {}
 
     private final ClusterNode cluster;
-    private final StateTimers<String> silence;
+    private final StandIns standIns;
+ private final StateTimers<String> silence;
     private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
 
     GroupMover(ClusterNode cluster, Duration grace) {
         this.cluster = cluster;
-        this.silence = new StateTimers<>(cluster.clock(), grace);
+        this.standIns = new StandIns(cluster);
+ this.silence = new StateTimers<>(cluster.clock(), grace);
         this.refusal = new StateTimers<>(cluster.clock(), grace);
         this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
     }
@@ -43,7 +46,7 @@ final class GroupMover {
                 .toList());
         Set<Integer> idle = emptiness.overdue(
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
-        var regrouping = new Regrouping(members, answered, givenUp, disks(groups, findings), groups);
+        var regrouping = new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
         for (CopyGroup group : groups) {
             CopyGroup next =
                     idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
@@ -61,7 +64,7 @@ final class GroupMover {
                 .forEach(this::remove);
     }
 
-    private Regrouping.Disks disks(List<CopyGroup> groups, MaintenanceFindings findings) {
+    private Regrouping.Disks disks(List<CopyGroup> groups, MaintenanceFindings findings, Set<String> standingIn) {
         Set<Place> failed = refusal.overdue(groups.stream()
                 .flatMap(group -> group.nodes().stream()
                         .filter(node -> findings.cannotCatchUp(node, group))
@@ -76,8 +79,9 @@ final class GroupMover {
 
             @Override
             public boolean hasFailed(String node, CopyGroup group) {
-                return failed.contains(new Place(node, group.id()));
-            }
+                return failed.contains(new Place(node, group.id())); }
+
+ @Override public boolean standsIn(String node) { return standingIn.contains(node); }
         };
     }
 

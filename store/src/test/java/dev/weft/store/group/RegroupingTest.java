@@ -18,7 +18,7 @@ final class RegroupingTest {
     private static final List<Member> NODES = HomeGroupsTest.members(6, 5, 2);
 
     /**
-     * One letter for each node: up, silent, given up, draining, removed, without room, or with a disk that has failed (x). Even nodes are on one rack, and node 5 shares
+     * One letter for each node: up, silent, given up, draining, removed, without room, standing in, or with a disk that has failed (x). Even nodes are on one rack, and node 5 shares
      * the machine of node 0. A holder with a plus is joining, and one with a minus is leaving.
      */
     @ParameterizedTest(name = "{0}")
@@ -40,6 +40,8 @@ final class RegroupingTest {
         "a drain does not wait for a failed disk,  uxdu,   3, 0 1 2,   0 1- 2- 3+",
         "nor for a third holder that is silent,    ugdu,   3, 0 1 2,   0 1- 2- 3+",
         "a group in one rack spreads out,          uuu,    2, 0 2,     0 2- 1+",
+        "and keeps the one that does not stand in, iiu,    2, 0 2,     0- 2 1+",
+        "a spare does not wait for a failed disk,  uuxrru, 3, 0 1 2 5+, 0 1 2- 5+-",
         "but not to a rack that has no room,       uwu,    2, 0 2,     0 2",
         "and stays if that rack goes away again,   ugu,    2, 0 2- 1+, 0 2 1+-",
     })
@@ -56,7 +58,7 @@ final class RegroupingTest {
                 copies,
                 Arrays.stream(before.split(" ")).map(RegroupingTest::parse).toList());
         var regrouping = new Regrouping(
-                members, nodesThatAre("udwx", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
+                members, nodesThatAre("udwxi", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
 
         CopyGroup planned = regrouping.plan(group);
         assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))
@@ -83,8 +85,9 @@ final class RegroupingTest {
 
         @Override
         public boolean hasFailed(String node, CopyGroup group) {
-            return nodesThatAre("x", states).contains(node);
-        }
+            return nodesThatAre("x", states).contains(node); }
+
+ @Override public boolean standsIn(String node) { return nodesThatAre("i", states).contains(node); }
     }
 
     private static Set<String> nodesThatAre(String letters, String states) {
