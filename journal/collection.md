@@ -92,3 +92,18 @@ code found one bug behind each of those gaps. Each now has a test that failed fi
   holder that had all of it.
 - **A cancelled drain.** Every change to a group was conditional, but removing the drained node was not. It now is.
 - **Half an edit.** A failed edit left a node's list emptied under its old stamp, and a delayed order could sweep by it.
+
+## Four more kinds of fault
+
+The simulation has since gained drains that must wait for another machine, disks that die under a living process, and disks
+that are all mislaid while clients write. After the faults it also checks that every file spans the racks.
+
+| Fix removed | Schedules that fail, of 60 |
+|---|---|
+| Keeping new files from depending on stand-ins | 39 |
+| Writing to a draining machine that is one of two | 27 |
+| Moving a group that lies in one rack | 6 |
+| Giving up a holder whose disk takes no copies | 2 |
+
+A first run of 10,000 new schedules found two more bugs, which `RegroupingTest` now has a line for. A move between racks could
+take away a file's one copy that was not on a stand-in, and a spare holder waited for ever beside a dead disk.

@@ -27,8 +27,8 @@ public final class Regrouping {
         /** Whether the holder has lacked some of the group's copies for the grace period, because its disk takes none. */
         boolean hasFailed(String node, CopyGroup group);
 
- /** Whether the node is among the {@link StandIns}, and so must not push out a holder that is not. */
- boolean standsIn(String node);
+        /** Whether the node is among the {@link StandIns}, and so must not push out a holder that is not. */
+        boolean standsIn(String node);
     }
 
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -52,8 +52,9 @@ public final class Regrouping {
         List<Holder> holders =
                 new ArrayList<>(group.holders().stream().map(this::whereItIsNow).toList());
         List<Holder> staying = new ArrayList<>();
-        List<Holder> fullFirst =
-                holders.stream().sorted(comparing(Holder::joining).thenComparing(holder -> disks.standsIn(holder.node()))).toList();
+        List<Holder> fullFirst = holders.stream()
+                .sorted(comparing(Holder::joining).thenComparing(holder -> disks.standsIn(holder.node())))
+                .toList();
         for (Holder holder : fullFirst) {
             if (staying.size() < group.copies()
                     && isSound(holder, group)
@@ -90,8 +91,11 @@ public final class Regrouping {
     private void keepUnreplaced(CopyGroup group, List<Holder> holders, List<Holder> staying) {
         int copiesMin = Math.min(2, group.copies());
         // A node that is to give up its copies would otherwise wait for some that such a holder cannot make.
- boolean moveCanEnd = staying.size() >= copiesMin && holders.stream().anyMatch(holder -> isDraining(holder) || (isSound(holder, group) && !staying.contains(holder)));
-for (Holder holder : holders) {
+        boolean moveCanEnd = staying.size() >= copiesMin
+                && holders.stream()
+                        .anyMatch(
+                                holder -> isDraining(holder) || (isSound(holder, group) && !staying.contains(holder)));
+        for (Holder holder : holders) {
             int wanted = isDraining(holder) || (moveCanEnd && !isSound(holder, group)) ? copiesMin : group.copies();
             if (members.containsKey(holder.node()) && staying.size() < wanted && fits(holder.machine(), staying)) {
                 staying.add(holder);

@@ -1,6 +1,5 @@
 package dev.weft.store.maintenance;
 
-import dev.weft.store.group.StandIns;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -9,6 +8,7 @@ import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.Regrouping;
+import dev.weft.store.group.StandIns;
 import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -25,14 +25,14 @@ final class GroupMover {
 
     private final ClusterNode cluster;
     private final StandIns standIns;
- private final StateTimers<String> silence;
+    private final StateTimers<String> silence;
     private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
 
     GroupMover(ClusterNode cluster, Duration grace) {
         this.cluster = cluster;
         this.standIns = new StandIns(cluster);
- this.silence = new StateTimers<>(cluster.clock(), grace);
+        this.silence = new StateTimers<>(cluster.clock(), grace);
         this.refusal = new StateTimers<>(cluster.clock(), grace);
         this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
     }
@@ -46,7 +46,8 @@ final class GroupMover {
                 .toList());
         Set<Integer> idle = emptiness.overdue(
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
-        var regrouping = new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
+        var regrouping =
+                new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
         for (CopyGroup group : groups) {
             CopyGroup next =
                     idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
@@ -79,9 +80,13 @@ final class GroupMover {
 
             @Override
             public boolean hasFailed(String node, CopyGroup group) {
-                return failed.contains(new Place(node, group.id())); }
+                return failed.contains(new Place(node, group.id()));
+            }
 
- @Override public boolean standsIn(String node) { return standingIn.contains(node); }
+            @Override
+            public boolean standsIn(String node) {
+                return standingIn.contains(node);
+            }
         };
     }
 

@@ -85,9 +85,13 @@ final class RegroupingTest {
 
         @Override
         public boolean hasFailed(String node, CopyGroup group) {
-            return nodesThatAre("x", states).contains(node); }
+            return nodesThatAre("x", states).contains(node);
+        }
 
- @Override public boolean standsIn(String node) { return nodesThatAre("i", states).contains(node); }
+        @Override
+        public boolean standsIn(String node) {
+            return nodesThatAre("i", states).contains(node);
+        }
     }
 
     private static Set<String> nodesThatAre(String letters, String states) {
