@@ -56,6 +56,8 @@ So when over half of a crowded heap is not counted by any query, the guard now e
 
 ## Not done
 
+The guard has since got [an alarm that comes in time](bugs/one-constant-cast-ended-the-gateway.md), and [covers aggregates](bugs/states-of-aggregates-ended-nodes.md).
+
 - The engine's loops now [look at the heap too](stopping-queries.md). A library without such checkpoints may still build a large tree of small objects in one call. Then the node ends, as before.
 - A huge array outside a function, as in a projection's output, fails its query with the JVM's bare "Java heap space", and only after the usual retries.
 

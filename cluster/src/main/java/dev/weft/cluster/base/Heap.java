@@ -8,9 +8,9 @@ import java.util.Optional;
 /** Tells how much of this JVM's heap is taken by live objects, as opposed to garbage. */
 public final class Heap {
     public static final long BYTES = Runtime.getRuntime().maxMemory();
-    public static final long LIVE_BYTES_MAX = BYTES * 78 / 100;
+    private static final int LIVE_PERCENT_MAX = 78;
 
-    private static final long CROWDED_BYTES = BYTES * 88 / 100;
+    private static final int CROWDED_PERCENT = 88;
     private static final String FREE_PERCENT_MAX = "MaxHeapFreeRatio";
 
     /**
@@ -21,6 +21,14 @@ public final class Heap {
             .filter(pool -> pool.getName().contains("Eden") && pool.getUsage().getMax() < 0)
             .findFirst();
 
+    /** The serial collector's space for old objects. */
+    private static final Optional<MemoryPoolMXBean> TENURED = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getName().contains("Tenured"))
+            .findFirst();
+
+    private static final long CAPACITY_BYTES_MIN =
+            TENURED.map(pool -> pool.getUsage().getMax()).orElse(BYTES);
+
     private Heap() {}
 
     /**
@@ -29,8 +37,25 @@ public final class Heap {
      */
     public static boolean isCrowded() {
         long used = usedBytes();
-        return used > CROWDED_BYTES
-                && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L) > CROWDED_BYTES;
+        long leastCapacity = Math.max(CAPACITY_BYTES_MIN, Runtime.getRuntime().totalMemory());
+        return used > leastCapacity * CROWDED_PERCENT / 100
+                && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L)
+                        > capacityBytes() * CROWDED_PERCENT / 100;
+    }
+
+    /** The most live objects that leave the collector room to work. */
+    public static long liveBytesMax() {
+        return capacityBytes() * LIVE_PERCENT_MAX / 100;
+    }
+
+    /**
+     * What the heap can hold just now. The serial collector enlarges its space for new objects only while that is empty, so a
+     * heap that fills quickly is full well before its limit.
+     */
+    private static long capacityBytes() {
+        return TENURED.map(MemoryPoolMXBean::getUsage)
+                .map(old -> Runtime.getRuntime().totalMemory() - old.getCommitted() + old.getMax())
+                .orElse(BYTES);
     }
 
     /**
@@ -38,7 +63,7 @@ public final class Heap {
      * collection.
      */
     public static boolean isFull() {
-        return isCrowded() && liveBytes() > LIVE_BYTES_MAX;
+        return isCrowded() && liveBytes() > liveBytesMax();
     }
 
     /** Measures the live objects, which stops all threads for a full collection. */

@@ -95,6 +95,7 @@ public final class Checkpoint {
         if (unsafe != null && System.nanoTime() - unsafe.lastNanos() < LOOK_AGAIN_NANOS) {
             return;
         }
+        HeapAlarm.lookIfCollected();
         Optional<Runnable> duty = thread.isInterrupted() || thread instanceof TurnThread turn && turn.pause != null
                 ? Optional.of(Checkpoint::pass)
                 : inspector.inspect();

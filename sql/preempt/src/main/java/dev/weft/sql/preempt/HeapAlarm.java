@@ -2,9 +2,11 @@ package dev.weft.sql.preempt;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
-import java.lang.ref.WeakReference;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.management.NotificationEmitter;
 
 /**
  * Is raised while the heap may be about to fill. A query can fill it in a fraction of a second, but looking at the heap in each round of
@@ -31,17 +33,14 @@ public final class HeapAlarm {
     private static final long HIGH_NANOS = SECONDS.toNanos(1);
     private static final long RISING_NANOS = SECONDS.toNanos(30);
 
-    /** A collection can move the canary among the old objects, where the next ones would miss it. So it is renewed this often. */
-    private static final long RENEWAL_MILLIS = 1000;
-
-    private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
-
-    /** Each collection clears this. */
-    private static volatile Reference<Object> canary = new WeakReference<>(new Object(), COLLECTED);
+    /** One call in so many of {@link #isRaised} asks the collectors. */
+    private static final int CALLS_PER_LOOK = 16;
 
     private static volatile Level level = Level.CALM;
+    private static volatile List<GarbageCollectorMXBean> collectors = List.of();
+    private static volatile long collectionsSeen;
     private static long bytesLeftBefore;
-    private static long collectedNanos;
+    private static volatile long collectedNanos;
 
     /** How urgent it is. An alarm fades unless collections follow, as they soon do while anything fills the heap. */
     enum Level {
@@ -52,50 +51,69 @@ public final class HeapAlarm {
 
     private HeapAlarm() {}
 
-    /** Whether the alarm is raised, also by a collection that the watcher has not yet woken up to. It costs a few loads. */
+    /** Whether the alarm is raised. It is cheap, and soon notices a collection even if the news of that is late. */
     public static boolean isRaised() {
-        if (canary.refersTo(null)) {
-            look();
+        if (ThreadLocalRandom.current().nextInt(CALLS_PER_LOOK) == 0) {
+            lookIfCollected();
         }
         return level != Level.CALM;
     }
 
-    /** While all is calm this is one load, and leaves it to the watcher to notice a collection. */
     static Level level() {
-        return level != Level.CALM && isRaised() ? level : Level.CALM;
+        return level;
     }
 
     static void startWatching() {
-        Thread.ofPlatform().daemon().name("heap-alarm").start(() -> {
-            try {
-                while (true) {
-                    COLLECTED.remove(RENEWAL_MILLIS);
-                    look();
-                    if (level != Level.CALM) {
-                        HotLoops.switchOn("The heap is filling up");
-                    }
-                }
-            } catch (InterruptedException _) {
-                // Nothing interrupts it.
-            }
-        });
+        collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().contains("Concurrent"))
+                .toList();
+        for (GarbageCollectorMXBean collector : collectors) {
+            ((NotificationEmitter) collector).addNotificationListener((_, _) -> afterCollection(), null, null);
+        }
     }
 
-    private static synchronized void look() {
-        // The next is made first, so that no collection falls between the two.
-        Reference<Object> next = new WeakReference<>(new Object(), COLLECTED);
-        if (canary.refersTo(null)) {
+    static void lookIfCollected() {
+        long collections = 0;
+        for (GarbageCollectorMXBean collector : collectors) {
+            collections += collector.getCollectionCount();
+        }
+        if (collections > collectionsSeen) {
+            look(collections);
+        } else if (level != Level.CALM) {
+            fade();
+        }
+    }
+
+    private static void afterCollection() {
+        lookIfCollected();
+        if (level != Level.CALM) {
+            HotLoops.switchOn("The heap is filling up");
+        }
+    }
+
+    private static synchronized void look(long collections) {
+        if (collections > collectionsSeen) {
             long used =
                     Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
             boolean rising = used > RAISED_BYTES || used > RISING_BYTES && used - bytesLeftBefore > GROWTH_BYTES;
+            collectedNanos = System.nanoTime();
             level = used > HIGH_BYTES ? Level.HIGH : rising ? Level.RISING : Level.CALM;
             bytesLeftBefore = used;
-            collectedNanos = System.nanoTime();
-        } else if (System.nanoTime() - collectedNanos > RISING_NANOS) {
-            level = Level.CALM;
-        } else if (level == Level.HIGH && System.nanoTime() - collectedNanos > HIGH_NANOS) {
-            level = Level.RISING;
+            collectionsSeen = collections;
         }
-        canary = next;
+    }
+
+    private static void fade() {
+        if (isStale()) {
+            synchronized (HeapAlarm.class) {
+                if (isStale()) {
+                    level = level == Level.HIGH ? Level.RISING : Level.CALM;
+                }
+            }
+        }
+    }
+
+    private static boolean isStale() {
+        return System.nanoTime() - collectedNanos > (level == Level.HIGH ? HIGH_NANOS : RISING_NANOS);
     }
 }

@@ -7,11 +7,13 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,7 +35,9 @@ final class WideValuesTest {
     void noNodeWentDown() {
         List<LocalNode> down =
                 cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
-        cluster.startAll();
+        if (!down.isEmpty()) {
+            cluster.startAll();
+        }
         assertThat(down).isEmpty();
     }
 
@@ -119,6 +123,26 @@ final class WideValuesTest {
         assertThatThrownBy(() -> sql.execute(
                         "CREATE MODEL refused WITH (label = 'document') AS " + source.formatted(500, 10_000)))
                 .hasMessageContaining("their names are too long");
+    }
+
+    /** The file's header holds the encoding, which takes 17 MB. */
+    @Test
+    void aModelOfTwoHundredThousandInputsIsImportedFromItsOwnExport(@TempDir Path folder) {
+        String vector =
+                "flatten(transform(sequence(0, 7), j -> transform(sequence(1, 8192), k -> sin(id * (8192 * j + k) + %d))))";
+        String file = folder.resolve("wide.safetensors").toString();
+        for (String model : List.of("exported", "imported")) {
+            sql.execute(
+                    "CREATE MODEL %s WITH (label = 'y', hidden = ARRAY[], batch_size = 2) AS SELECT %s a, %s b, %s c, id %% 2 y"
+                                    .formatted(model, vector.formatted(1), vector.formatted(2), vector.formatted(3))
+                            + NUMBERS.formatted(4));
+        }
+        sql.execute("TRAIN MODEL exported FOR 1 ITERATION");
+        cluster.weft("export", "exported", file).orThrow();
+
+        cluster.weft("import", "imported", file).orThrow();
+
+        assertThat(sql.rows("SELECT version FROM imported.versions")).hasSize(1);
     }
 
     /** A node looks up over ten million keys for one batch. */

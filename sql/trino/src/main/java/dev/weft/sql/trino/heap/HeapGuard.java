@@ -122,7 +122,7 @@ public final class HeapGuard {
             if (allocatedBytes > Heap.BYTES / 2
                     && pool.getReservedBytes() < Heap.BYTES / 4
                     && Heap.isCrowded()
-                    && liveBytesWithoutCaches() > Heap.LIVE_BYTES_MAX) {
+                    && liveBytesWithoutCaches() > Heap.liveBytesMax()) {
                 throw tooLarge();
             }
             check();
@@ -164,7 +164,7 @@ public final class HeapGuard {
             return Optional.empty();
         }
         long live = liveBytesWithoutCaches();
-        if (live <= Heap.LIVE_BYTES_MAX) {
+        if (live <= Heap.liveBytesMax()) {
             return Optional.empty();
         }
         Suspect hungriest = hungriest().orElseThrow(HeapGuard::crowdedOut);
