@@ -146,7 +146,8 @@ final class SimulatedJob {
     }
 
     private void grant(long last) {
-        grants.advance(last, time.millis());
+        // The policy holds back the last iteration that has a batch.
+        grants.advance(last + 1, time.millis());
         if (grants.granted() > begun && begun > 0) {
             balancer.filter(due -> due.isDue(time.millis()))
                     .flatMap(this::newShares)
