@@ -11,5 +11,6 @@
 **Cause.** Ratis then refuses every later write, but calls itself alive, and the supervisor believed it.
 
 **Fix.** The state machine hears of the failure, and stops the replica: it applies nothing more, and no answer of it gets out. Another is opened as soon as the disk allows. `/ready` and the clients' errors say that this gateway takes no part.
+`weft faults` gained failed writes, failed and slow syncs, and an election on full disks. Two runs on four nodes, with 29 faults of these kinds, flipped catalogs and recoveries, kept every rule.
 
 **Cost.** None.
