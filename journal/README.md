@@ -43,6 +43,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Analysts beside training](analysts.md) | A quota of processor time, and queues |
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
+| [Mending Trino](mending-trino.md) | Why its wrong answers are cured method by method, and what a comparison with DuckDB found |
 | [Stopping queries](stopping-queries.md) | A checkpoint in every loop of the engine, put there as its classes are loaded |
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |

@@ -45,3 +45,9 @@ ORDER BY 1, 3;
 -- A correlation that cannot become a join is refused in plain words.
 SELECT id, x FROM t, LATERAL (SELECT DISTINCT t.a AS x FROM s WHERE s.a = t.a);
 > ERROR: line 1:31: Given correlated subquery is not supported
+
+-- In a full join, a side of one row that finds no match adds a row, even if none of its columns is used.
+SELECT l.name FROM (VALUES ('a', false)) l(name, joins) FULL JOIN (SELECT max(a) AS most FROM s) r ON l.joins ORDER BY 1;
+> name
+> a
+> NULL

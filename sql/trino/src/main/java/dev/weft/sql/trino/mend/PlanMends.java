@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import io.trino.sql.planner.plan.JoinType;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
 import dev.weft.sql.trino.reflect.PrivateField;
@@ -85,6 +86,15 @@ public final class PlanMends {
                                 : IrExpressions.ifExpression(matched.toSymbolReference(), value)));
         return Rule.Result.ofPlanNode(
                 new ProjectNode(projection.getId(), nodes.grouped(marked, keys, Map.of()), columns.build()));
+    }
+
+    /** The rule drops a side of one row whose columns are not used. In a full join with a condition, that row may stay without a match. */
+    @Mend("sql/planner/iterative/rule/ReplaceRedundantJoinWithSource.apply")
+    public static Rule.Result keepConditionalFullJoin(
+            MethodHandle original, Object rule, JoinNode join, Captures captures, Rule.Context context) throws Throwable {
+        return join.getType() == JoinType.FULL && join.getFilter().isPresent()
+                ? Rule.Result.empty()
+                : (Rule.Result) original.invoke(rule, join, captures, context);
     }
 
     /** A subquery that groups by a column of the outer query cannot become a join this way. Trino fails a check instead of saying so. */
