@@ -16,10 +16,10 @@ Only the comparisons with subqueries needed an optimizer of our own, since there
 
 ## The comparison with DuckDB
 
-`DifferentialTest` draws tables of a few rows, and queries and writes over them, from a seed. Three seeds run in the suite. By hand, about 32,000 statements with other seeds were compared, on builds that had more and more of the cures.
+`DifferentialTest` draws tables of a few rows, and queries and writes over them, from a seed. Three seeds run in the suite. By hand, about 33,000 statements with other seeds were compared, on builds that had more and more of the cures.
 The aim had been 200,000, but a busy machine managed only 10 to 25 a second. About 6 in 100 drawn statements are not compared, because Trino refuses their correlation or DuckDB refuses them.
 
 They showed eight differences, from four faults of Trino's, which are all mended:
 [a simple `CASE` above a scan](bugs/simple-case-failed-above-a-scan.md), [a simple `CASE` of NULL](bugs/simple-case-took-null-for-zero.md),
 [a computed item of a list](bugs/computed-item-of-a-list-overwrote-the-value.md) and [a full join with a single row](bugs/full-join-lost-a-single-unmatched-row.md).
-The last came after about 31,000 statements, so there are very likely more. The generator has no NaN, dates, times or arrays, because DuckDB gives some of those another meaning. Reading the rules around the known faults found four more faults, mostly among those values.
+The last came after about 32,000 statements, so there are very likely more. The generator has no NaN, dates, times or arrays, because DuckDB gives some of those another meaning. Reading the rules around the known faults found four more faults, mostly among those values.

@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.mend;
 
-import io.trino.sql.planner.plan.JoinType;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
 import dev.weft.sql.trino.reflect.PrivateField;
@@ -18,6 +17,7 @@ import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.JoinNode;
+import io.trino.sql.planner.plan.JoinType;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import java.lang.invoke.MethodHandle;
@@ -91,7 +91,8 @@ public final class PlanMends {
     /** The rule drops a side of one row whose columns are not used. In a full join with a condition, that row may stay without a match. */
     @Mend("sql/planner/iterative/rule/ReplaceRedundantJoinWithSource.apply")
     public static Rule.Result keepConditionalFullJoin(
-            MethodHandle original, Object rule, JoinNode join, Captures captures, Rule.Context context) throws Throwable {
+            MethodHandle original, Object rule, JoinNode join, Captures captures, Rule.Context context)
+            throws Throwable {
         return join.getType() == JoinType.FULL && join.getFilter().isPresent()
                 ? Rule.Result.empty()
                 : (Rule.Result) original.invoke(rule, join, captures, context);
