@@ -10,6 +10,7 @@ import dev.weft.harness.Sql;
 import dev.weft.harness.hostile.Attack;
 import dev.weft.harness.hostile.Siege;
 import dev.weft.harness.hostile.Target;
+import dev.weft.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -196,6 +197,31 @@ final class HostileClientsTest {
 
         assertThat(spinning.join()).contains("Enough");
         awaitIdleThreads();
+    }
+
+    @Test
+    @KnownBug(value = "planning-of-tasks-ignores-the-clients-share", failsWith = "it is ever paused")
+    void soAreRowsThatAreComputedWhileTheirTaskIsPlanned() {
+        double before = queryCpuSeconds();
+        CompletableFuture<String> spinning = outcome(
+                "valuer",
+                "SELECT * FROM (VALUES strpos(rpad('', 9000000 + random(2), 'a'), rpad('', 900000, 'a') || 'b'))");
+        boolean paused;
+        try {
+            Await.until("it has had more than its share", () -> queryCpuSeconds() > before + 3);
+            paused = IntStream.range(0, 5)
+                    .boxed()
+                    .flatMap(_ -> cluster.nodes().stream())
+                    .flatMap(node -> Stream.of(node.threadDump().split("\n\n")))
+                    .anyMatch(thread -> thread.contains("StringFunctions") && thread.contains("TIMED_WAITING"));
+        } finally {
+            running("user = 'valuer'")
+                    .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+        }
+
+        assertThat(spinning.join()).contains("Enough");
+        awaitIdleThreads();
+        assertThat(paused).as("it is ever paused").isTrue();
     }
 
     /** These are spelled out while their task is planned, where Trino counts no memory. */
