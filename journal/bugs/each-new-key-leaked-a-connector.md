@@ -10,6 +10,6 @@
 
 **Cause.** Each version of a catalog got a connector, on gateways and on workers, and none was ever shut down.
 
-**Fix.** `AttachedConnectors` holds them on every node. Whenever it makes one, it shuts down those that no transaction and no task uses, if they were superseded and not asked for in five seconds, or not asked for in ten minutes.
+**Fix.** `AttachedConnectors` holds them on every node. Whenever it makes one, it shuts down those that no transaction and no task uses, if they were superseded and not asked for in five seconds, or not asked for in ten minutes. Without the fix the test had not ended when we stopped it after 50 s.
 
 **Cost.** A catalog that was idle for ten minutes may have to be connected to again.

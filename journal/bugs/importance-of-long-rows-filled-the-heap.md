@@ -10,6 +10,6 @@
 
 **Cause.** The sample had 4,096 rows whatever their size, unless they were vectors of numbers.
 
-**Fix.** `RowSample` is bounded by its bytes, and its bags are [scored in pieces](scoring-bags-ended-nodes.md).
+**Fix.** `RowSample` is bounded by its bytes, and its bags are [scored in pieces](scoring-bags-ended-nodes.md). Without the fix the tests failed, but on a cluster that other failing tests had shared, so not each for its own reason alone.
 
 **Cost.** The importance of long values is measured on fewer rows, which `row_count` shows.

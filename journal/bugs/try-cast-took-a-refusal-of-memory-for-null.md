@@ -10,6 +10,6 @@
 
 **Cause.** A checkpoint inside the cast threw the refusal, and the cast caught it as it would any bad value. Only the refusals that `GuardedFunctions` made itself were remembered and repeated, and `TRY` was not among the functions that repeated them.
 
-**Fix.** Every exception that a checkpoint or the guard throws, a cancellation too, is remembered in `Stops`. It is thrown again after `TRY`, `TRY_CAST`, the three JSON functions and each cast from JSON, however they end, and once more at the end of a split's turn, whoever caught it. A refusal while a statement or a task is planned also fails it from outside, because the planner catches a constant's failure and tries again: one such statement filled the heap about ten times over.
+**Fix.** Every exception that a checkpoint or the guard throws, a cancellation too, is remembered in `Stops`. It is thrown again after `TRY`, `TRY_CAST`, the three JSON functions and each cast from JSON, however they end, and once more at the end of a split's turn, whoever caught it. A refusal while a statement or a task is planned also fails it from outside, because the planner catches a constant's failure and tries again: one such statement filled the heap about ten times over. Without the fix the test failed for `TRY_CAST`; its case for `TRY` passed there.
 
 **Cost.** Two accesses to a thread's variable for each call of `TRY` or of a cast from JSON.
