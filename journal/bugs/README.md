@@ -1,1 +1,242 @@
 # Bugs
+
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 193, 189 are fixed and 4 open.
+An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
+
+Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
+while the others were being fixed, or by [checking the promises again](../promise-checks.md).
+
+LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security hole. CRASH is a node that ends or grows without a bound, HANG something that never ends, and PROMISE any other broken [promise](../promises.md).
+
+## The catalog
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
+| LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
+| LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
+| LOSS | [The folder of the catalog's log was not synced after a segment or a term was saved](log-folder-was-not-synced.md) |  | fixed |
+| LOSS | [After a single gateway was put back to an old disk, what it confirmed afterwards was lost too](old-disk-of-the-only-gateway-went-unnoticed.md) | B17 | fixed |
+| LOSS | [An older release opened a newer one's folders, and deleted its tagged versions](older-release-deleted-tagged-versions.md) | J2 | fixed |
+| LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
+| LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
+| LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
+| WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
+| WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
+| WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
+| HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
+| HANG | [A drained gateway that woke up could lead, and then nothing trained](drained-gateway-led.md) | B14 | fixed |
+| HANG | [A gateway that could not save its term never called another election](election-died-on-a-failed-write.md) | B2 | fixed |
+| HANG | [One failed write to the catalog's log stopped the catalog until someone restarted it](failed-log-write-stopped-the-catalog.md) | B1, H9 | fixed |
+| HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
+| HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
+| HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
+| HANG | [A flipped bit in the leader's image kept a replaced gateway out](rotten-image-kept-a-gateway-out.md) | B13 | fixed |
+| HANG | [While a sync took over 1.5 s, no change was ever confirmed](slow-syncs-confirmed-nothing.md) | B20 | fixed |
+| HANG | [A single gateway did not start after a torn write, and accepting the damage often did not work](torn-entry-stopped-the-only-gateway.md) | B11 | fixed |
+| HANG | [A worker whose joining was lost in a recovery stayed out, and nothing said so](worker-stayed-out-after-a-recovery.md) | H10 | fixed |
+| PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
+| PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
+| PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
+| PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
+| PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
+
+## SQL
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| LOSS | [IN and NOT IN over several columns ignored the NULLs in a subquery's rows, and DELETE removed rows that it did not name](in-over-several-columns-ignored-nulls.md) | D5 | fixed |
+| LOSS | [Statements about models committed inside a transaction, even a read-only one, and read outside its snapshot](models-changed-inside-a-transaction.md) | A1 | fixed |
+| LOSS | [NULL <> ANY (subquery) was true, and DELETE removed those rows](null-differed-from-any.md) | D7 | fixed |
+| LOSS | [A NULL in an IN list of consecutive values matched the rows that were NULL, and DELETE removed them](null-in-a-list-matched-null.md) | D1 | fixed |
+| LOSS | [A row that held a NULL got the wrong answer from a list of rows, and DELETE removed rows that it did not name](row-with-a-null-in-a-list-of-rows.md) |  | fixed |
+| WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
+| WRONG | [A write that was reported as cancelled, killed or timed out had sometimes taken effect](cancelled-write-took-effect.md) | J4 | fixed |
+| WRONG | [In a filter, CASE NULL WHEN IS DISTINCT FROM x took no branch](case-of-null-took-no-branch-in-a-filter.md) |  | fixed |
+| WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
+| WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
+| WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
+| WRONG | [IN missed equal values whose bits differ, and IN and ALL took NaN for a number](equal-values-in-lists.md) | D10 | fixed |
+| WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
+| WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
+| WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
+| WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
+| WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
+| WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
+| WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
+| WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
+| WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
+| WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
+| WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
+| WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
+| PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
+| PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
+| PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
+| PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
+| PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
+
+## Stored files
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
+| LOSS | [A retiring group could take a file and then be deleted](retiring-group-took-a-file.md) |  | fixed |
+| LOSS | [Two disks that ended up in one machine became one copy](two-disks-in-one-machine-became-one-copy.md) |  | fixed |
+| LOSS | [While a drain waited, writes were confirmed with one copy](waiting-drain-left-new-files-one-copy.md) | B6 | fixed |
+| LOSS | [Writes are lost if all their holders started without their disks one after another, and the disks are put back together](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | **open** |
+| LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
+| WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
+| CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
+| HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
+| HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
+| PROMISE | [After a rack's outage, all copies stayed in the other rack for good](copies-stayed-in-one-rack.md) | B12 | fixed |
+| PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
+| PROMISE | [A full disk under the sampled rows was a bus error, which failed the job for good](full-disk-under-sampled-rows-was-a-bus-error.md) | I2 | fixed |
+| PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
+| PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
+| PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
+| PROMISE | [`weft restore` committed versions with one copy, and `min_copies` said 2](restored-versions-claimed-more-copies-than-they-had.md) | I3 | fixed |
+| PROMISE | [A running query lost `m.inputs` when the model was replaced](running-query-lost-a-models-inputs.md) | A5 | fixed |
+| PROMISE | [`weft status` said that no copies were missing when all of a file's were](status-hid-lost-files.md) | B8 | fixed |
+
+## Models
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
+| WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
+| WRONG | [A holdout keeps the copies of a row together if rows begin to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | **open** |
+| WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
+| WRONG | [`feature_importance` sampled different values instead of rows](importance-sampled-values-instead-of-rows.md) | F5 | fixed |
+| WRONG | [Logits that happened to sum to 1 were returned as probabilities](logits-that-summed-to-one-were-not-normalised.md) | F6 | fixed |
+| WRONG | [When early stopping's best version was lost, the overfitted one was published without a word](lost-best-version-was-passed-over.md) | C10 | fixed |
+| WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
+| WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
+| WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
+| WRONG | [A model's query ran in UTC and American English, whatever its author's zone and language](source-ignored-the-clients-zone-and-language.md) | F2 | fixed |
+| WRONG | [State that was named like a moment was left out of files](state-named-like-a-moment-was-not-exported.md) | F6 | fixed |
+| WRONG | [Tables that tied for the `max` of a union got unequal gradients](ties-in-a-union-got-unequal-gradients.md) | F6 | fixed |
+| WRONG | [`TRANSFORM` was computed in the types of the scored input](transform-used-the-types-of-the-input.md) | F4 | fixed |
+| WRONG | [Different vectors that shared a hash were taken for copies of one row](vectors-that-shared-a-hash-were-merged.md) | F1 | fixed |
+| CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
+| PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
+| PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
+| PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
+| PROMISE | [After an early stop, a new `weight_decay` did not start training again](early-stop-ignored-weight-decay.md) | C5 | fixed |
+| PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
+| PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
+| PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
+| PROMISE | [A lost version could not be computed again once today's query no longer ran](no-recomputing-once-the-source-was-gone.md) | C16 | fixed |
+| PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
+| PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
+| PROMISE | [A column without a name stopped a model once its source was sliced](unnamed-column-stopped-a-grown-source.md) | F8 | fixed |
+
+## Loading, backups and attached catalogs
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
+| LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
+| LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
+| LOSS | [Iceberg confirmed a write whose files only one node could see](iceberg-committed-files-that-it-could-not-see.md) | E24 | fixed |
+| LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
+| LOSS | [A refused CREATE MATERIALIZED VIEW deleted a whole folder of an Iceberg catalog](refused-view-deleted-a-folder.md) | E1 | fixed |
+| LOSS | [A slow CREATE OR REPLACE was confirmed though a DROP TABLE had deleted its files](replace-committed-files-that-were-deleted.md) | E26 | fixed |
+| LOSS | [ROLLBACK was confirmed though DROP TABLE had already deleted a folder of Parquet](rollback-did-not-undo-folder-writes.md) | E5 | fixed |
+| LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
+| LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |
+| LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |
+| WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
+| WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
+| WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
+| WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
+| WRONG | [A file outside the sample of 16 was silently forced into an attached table's types](files-outside-the-sample-were-converted.md) | E9 | fixed |
+| WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
+| WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
+| WRONG | [A load replaced a file's NULLs by its folder's value, and converted that value without a field's checks](load-changed-the-values-that-folders-name.md) | E23 | fixed |
+| WRONG | [A load rounded or converted values inside maps and rows that it refuses in a plain column](load-changed-values-in-maps-and-rows.md) | E15 | fixed |
+| WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
+| WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |
+| WRONG | [A reader got no rows and no error while a folder of Parquet was dropped and written again](reader-saw-an-empty-folder-table.md) | E10 | fixed |
+| PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
+| PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
+| PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
+| PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
+| PROMISE | [weft unload replaced a symbolic link by a file, and reset a file's permissions](unload-replaced-links-and-permissions.md) |  | fixed |
+
+## Security
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
+| HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |
+| HOLE | [A user who might only create Iceberg tables could write into every other table's folder](data-location-wrote-into-other-tables.md) | G12 | fixed |
+| HOLE | [A stranger could guess passwords 300 times faster than their hash allows](guesses-skipped-the-hash.md) | G23 | fixed |
+| HOLE | [A symbolic link in a shared folder let a catalog read and delete a node's own files](links-led-out-of-a-catalog.md) | E17 | fixed |
+| HOLE | [A password or a key in a malformed, nested or pieced statement was kept in the list of queries](malformed-statement-recorded-its-secret.md) | J5 | fixed |
+| HOLE | [A new user inherited the jobs and the views' rights of a dropped user of the same name](new-user-inherited-from-a-dropped-one.md) |  | fixed |
+| HOLE | [Renaming a schema to a name with a capital let another user take all its tables](renamed-schema-could-be-taken-over.md) | G1 | fixed |
+| HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
+| HOLE | [An open transaction kept rights that had been revoked](transaction-kept-revoked-rights.md) |  | fixed |
+| HOLE | [Without a majority, a password that had been changed could still see and kill its user's queries](unchecked-password-could-kill-queries.md) |  | fixed |
+| HOLE | [A view's withheld errors and figures were served uncut as the query expired](view-leaked-as-its-query-expired.md) | G5 | fixed |
+| HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's view, and read with the administrator's rights](view-lent-its-rights-to-anothers-view.md) |  | fixed |
+| HOLE | [A view over a closed view of `VALUES` showed its hidden rows in plans and statistics](view-of-values-hid-nothing.md) | G15 | fixed |
+| PROMISE | [`weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment](carriage-return-did-not-end-a-comment.md) | J5 | fixed |
+| PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
+| PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
+| PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
+| PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
+| PROMISE | [`CREATE SCHEMA ... AUTHORIZATION` recorded any text as the owner](schema-could-be-made-in-anothers-name.md) | G8 | fixed |
+| PROMISE | [A user could make herself, or anyone, impossible to drop](user-could-not-be-dropped.md) | G7 | fixed |
+
+## Jobs and schedules
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| WRONG | [A page of a mapped scratch file that came back damaged silently changed the weights](damaged-scratch-pages-changed-the-weights.md) | I1 | fixed |
+| WRONG | [What a query had spilled was read back unchecked, so a lost write could change an answer or a job's rows](damaged-spills-changed-answers.md) |  | fixed |
+| HANG | [A view that was too deep to analyse ended all schedules, in silence](deep-view-ended-all-schedules.md) | C9 | fixed |
+| HANG | [A source that had outgrown the memory, or lost a file, was scanned again for ever](failing-source-was-scanned-for-ever.md) | C1 | fixed |
+| HANG | [`FOR INTERVAL` was ignored while a job waited for its source](interval-was-ignored-while-a-job-waited.md) | C2 | fixed |
+| HANG | [A job whose encoding or source was lost never ended, and its reason was overwritten](job-on-a-lost-encoding-never-ended.md) | H11 | fixed |
+| HANG | [A message of over 1 GB counted as a broken link, and was sent again for ever](large-message-was-taken-for-a-broken-link.md) | I5 | fixed |
+| HANG | [One schedule that counted its source held up all the others](one-schedule-held-up-all-others.md) | C3, G16 | fixed |
+| HANG | [A check of held-out rows that was always refused made the job train the same iterations for ever](refused-check-was-retrained-for-ever.md) | C13 | fixed |
+| HANG | [A schedule whose refusal came as an error of the cluster tried again for ever, and said nothing](schedule-retried-without-a-word.md) | C15 | fixed |
+| HANG | [A worker of one core answered no call while it bound a job's program, so the sample was drawn on few nodes](small-nodes-went-deaf-while-binding.md) | H1 | fixed |
+| HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
+| HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
+| PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
+| PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
+| PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |
+| PROMISE | [`dedicated = true` in the shared `node.conf` took over half of every worker's training memory](shared-settings-halved-workers-memory.md) | H6 | fixed |
+
+## Limits
+
+| Class | Bug | Id | State |
+|---|---|---|---|
+| CRASH | [Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind](each-new-key-leaked-a-connector.md) | E18 | fixed |
+| CRASH | [One import with a header of millions of objects ended the gateway](header-of-an-import-ended-the-gateway.md) | G19 | fixed |
+| CRASH | [`feature_importance` on long bags or texts ran out of heap](importance-of-long-rows-filled-the-heap.md) | F11 | fixed |
+| CRASH | [Several jobs with embeddings took a node far beyond its `--memory`](jobs-together-exceeded-the-nodes-memory.md) | C7 | fixed |
+| CRASH | [`CREATE MODEL` on a column of long texts ended nodes](long-texts-in-a-source-ended-nodes.md) | G11 | fixed |
+| CRASH | [Picking one row from a small table of wide rows ended the node that read it](lookup-of-a-wide-row-ended-the-gateway.md) | D11 | fixed |
+| CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
+| CRASH | [Long patterns of dates stayed in a cache for good, until the node ended](patterns-of-dates-filled-the-heap-for-good.md) | G3 | fixed |
+| CRASH | [`predict` took any amount of memory outside the heap](predict-ignored-the-nodes-memory.md) | F10 | fixed |
+| CRASH | [Two requests with a thousand compressed prepared statements each ended a gateway](prepared-statements-ended-the-gateway.md) | G2 | fixed |
+| CRASH | [Restoring a version again and again filled every gateway's heap](restores-filled-the-gateways-heaps.md) | C8 | fixed |
+| CRASH | [Scoring rows with large bags of keys ended nodes, also in the held-out check of an ordinary `TRAIN`](scoring-bags-ended-nodes.md) | F9 | fixed |
+| CRASH | [One `GROUP BY` with an aggregate whose state is large from the start ended every node](states-of-aggregates-ended-nodes.md) | G18 | fixed |
+| CRASH | [The losses of uncommitted iterations filled the leading gateway's heap](uncommitted-losses-filled-the-leader.md) | C17 | fixed |
+| HANG | [`SELECT beta_cdf(1e30, 1e30, 0.5)` froze a whole node for 19 s](one-function-froze-the-node.md) | G9 | fixed |
+| HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
+| PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
+| PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
+| PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
+| PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
+| PROMISE | [The planning of a task is not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | **open** |
+| PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
+| PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
+| PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |
