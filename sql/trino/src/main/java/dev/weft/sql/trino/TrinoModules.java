@@ -44,6 +44,7 @@ import dev.weft.sql.trino.command.UpdatesProperty;
 import dev.weft.sql.trino.guard.EndpointFilter;
 import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.guard.ListenerSettings;
+import dev.weft.sql.trino.admission.OwnQueriesTable;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.heap.GuardedFunctions;
 import dev.weft.sql.trino.heap.HeapGuard;
@@ -82,6 +83,7 @@ import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.connector.WorkerDynamicCatalogManager;
+import io.trino.connector.system.QuerySystemTable;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.dispatcher.DispatchManager;
@@ -253,6 +255,9 @@ final class TrinoModules {
         binder.bind(ComposableStatsCalculator.class).in(Singleton.class);
         binder.bind(StatsCalculator.class).to(BarrierStatistics.class).in(Singleton.class);
         jaxrsBinder(binder).bind(RestrictedQueries.class);
+        if (listenerSettings.passwords()) {
+            binder.bind(QuerySystemTable.class).to(OwnQueriesTable.class).in(Singleton.class);
+        }
         binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(TableExecuteContextManager.class)
                 .to(RestartableProcedures.class)

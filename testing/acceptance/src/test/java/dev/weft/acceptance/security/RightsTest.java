@@ -190,6 +190,48 @@ final class RightsTest {
     }
 
     @Test
+    void aGrantDoesNotOpenWhatAnEarlierTransactionStillHolds() throws SQLException {
+        user("lurker");
+        run(
+                admin,
+                "CREATE SCHEMA ward",
+                "CREATE TABLE ward.notices AS SELECT 1 x",
+                "GRANT SELECT ON ward.notices TO lurker",
+                "CREATE TABLE ward.patients AS " + PATIENTS,
+                "CREATE VIEW ward.shown AS SELECT * FROM ward.patients");
+        List<String> reads = List.of("SELECT count(*) FROM ward.shown", "SELECT count(*) FROM ward.patients");
+        List<Sql> transactions = reads.stream().map(_ -> signIn("lurker")).toList();
+        for (Sql transaction : transactions) {
+            transaction.connection().setAutoCommit(false);
+            transaction.run("SELECT * FROM ward.notices");
+        }
+
+        run(
+                admin,
+                "CREATE OR REPLACE VIEW ward.shown AS SELECT * FROM ward.patients WHERE id = 1",
+                "DELETE FROM ward.patients WHERE id > 1",
+                "GRANT SELECT ON SCHEMA ward TO lurker");
+        for (int index = 0; index < reads.size(); index++) {
+            denied(transactions.get(index), reads.get(index));
+            assertThat(signIn("lurker").longValue(reads.get(index))).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aNewUserSeesNoStatementOfADroppedOneOfTheSameName() {
+        user("intern").run("SELECT 'of the first intern'");
+        admin.run("DROP USER intern");
+        Sql second = user("intern");
+        second.run("SELECT 'of the second intern'");
+
+        String listing = "SELECT query FROM system.runtime.queries WHERE user = 'intern'";
+        assertThat(second.column(listing))
+                .contains("SELECT 'of the second intern'")
+                .doesNotContain("SELECT 'of the first intern'");
+        assertThat(admin.column(listing)).contains("SELECT 'of the first intern'");
+    }
+
+    @Test
     void aViewLendsItsOwnersRightsToNoViewThatAnotherUserDefines() {
         Sql supplier = creator("supplier");
         run(
@@ -315,6 +357,14 @@ final class RightsTest {
                 "EXECUTE IMMEDIATE U&'CREATE USER escaped PASSWORD ''escaped-sesame'''",
                 call.formatted("'CREATE US' || 'ER pieced PASSWORD ''' || 'pieced-sesame' || ''''"),
                 call.formatted("statement => 'CREATE USER named PASSWORD ''named-sesame'''"),
+                call.formatted("'CREATE USER brief PASSWORD ''sesame'''"),
+                call.formatted("'CRATE USER miscalled PASSWORD ''miscalled-sesame'''"),
+                "/*" + " ".repeat(70_000) + "*/" + call.formatted("'CREATE USER far PASSWORD ''far-off-sesame'''"),
+                call.formatted("'CREATE /**/ USER parted PASSWORD ''parted-sesame''' || ''"),
+                "EXECUTE IMMEDIATE 'CALL system.run_command(?, current_catalog, current_schema)'"
+                        + " USING 'CREATE USER bound PASSWORD ''bound-sesame'''",
+                "PREPARE q FROM EXECUTE IMMEDIATE 'CREATE USER wrapped PASSWORD ''sesame'''",
+                "EXPLAIN " + attach + "sesame)",
                 attach + "'sesame)",
                 attach + "sesame)",
                 attach.replace("'/nowhere'", "'/nowhere") + "'sesame')",

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
@@ -111,6 +112,7 @@ final class RestoreRules {
         List<Put> records = listing.records().stream()
                 .filter(record -> !BackupListing.isOfTheCluster(record.key()))
                 .map(record -> Rights.restored(record, listing.revision()))
+                .map(Accounts::restored)
                 .toList();
         List<List<Put>> batches = new ArrayList<>();
         int characters = 0;

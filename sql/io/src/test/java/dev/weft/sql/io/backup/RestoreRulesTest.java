@@ -8,12 +8,15 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -101,6 +104,17 @@ final class RestoreRulesTest {
         restore(tuesday, () -> {});
         assertThat(catalog.snapshot().scan("account/")).isEmpty();
         assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
+    }
+
+    /** A job's id is a revision of its cluster, and a user's own jobs are those after the revision in her account. */
+    @Test
+    void aUserWhoseNameWasReusedOwnsTheJobsThatSheStartsAfterARestore() {
+        var ann = new Account(1, "ann", Account.Kind.USER, Optional.empty(), Set.of(), 5000);
+        var record = new Put("account/ann", Json.write(ann), List.of());
+        restore(new BackupListing("old", 6000, Instant.EPOCH, List.of(record), Map.of()), () -> {});
+
+        assertThat(Accounts.find(catalog.snapshot(), "ann").orElseThrow().since())
+                .isLessThanOrEqualTo(catalog.snapshot().revision());
     }
 
     private static BackupListing listing(long revision, int records) {

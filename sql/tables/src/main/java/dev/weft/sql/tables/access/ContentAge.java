@@ -30,26 +30,33 @@ public final class ContentAge {
 
     /**
      * When a model's inputs were fitted, which for a clone was before it existed. Earlier releases did not record that,
-     * and for their models it is the age of the oldest that has the same inputs.
+     * and for their models it is when the inputs' file was written. A restore writes the file anew, which leaves the age of
+     * the oldest model that has the same inputs.
      */
     public static long ofInputs(Snapshot snapshot, Model model) {
         Rights own = Rights.of(snapshot, Models.key(model.name()));
+        long written = model.inputs().encoding().id().lease();
         return own.contentSince()
                 .orElseGet(() -> Models.all(snapshot).stream()
                         .filter(other ->
                                 other.inputs().encoding().equals(model.inputs().encoding()))
                         .mapToLong(other -> of(snapshot, Models.key(other.name())))
-                        .reduce(own.since(), Math::min));
+                        .reduce(Math.min(own.since(), written), Math::min));
     }
 
-    /** A record as a backup holds it. A backup keeps no revisions, so a view's age is written into its rights. */
+    /** A record as a backup holds it. A backup keeps no revisions, so the age of a view or a model is written into its rights. */
     public static Put backedUp(Snapshot snapshot, Entry entry) {
         return Rights.objectOf(entry.key())
-                .filter(object -> view(snapshot, object).isPresent())
-                .map(view -> entry.as(Rights.class)
-                        .withContentSince(of(snapshot, view))
-                        .asRecord(entry.key()))
+                .flatMap(object -> derived(snapshot, object))
+                .map(age -> entry.as(Rights.class).withContentSince(age).asRecord(entry.key()))
                 .orElseGet(() -> new Put(entry.key(), entry.json(), entry.roots()));
+    }
+
+    /** An object's age, if that can follow from more than its rights. */
+    private static Optional<Long> derived(Snapshot snapshot, String key) {
+        return key.startsWith(Models.PREFIX)
+                ? snapshot.get(key, Model.class).map(model -> ofInputs(snapshot, model))
+                : view(snapshot, key).map(_ -> of(snapshot, key));
     }
 
     private static Optional<Entry> view(Snapshot snapshot, String key) {

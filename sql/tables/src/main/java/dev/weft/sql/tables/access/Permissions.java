@@ -25,12 +25,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * What one user may do with the objects at one snapshot of the catalog. In a transaction that snapshot may be old, and
- * the roles and grants are then taken from a current one.
+ * a right must then hold in a current one too. One that was granted since is not enough: it was given to the object as it
+ * is now, and the snapshot may hold what was taken out first.
  */
 public final class Permissions {
     private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
@@ -52,13 +54,20 @@ public final class Permissions {
     private final Set<String> names;
     private final boolean administrator;
 
+    /** The permissions as they were at the snapshot, if that is not the current one. */
+    private final Optional<Permissions> earlier;
+
     Permissions(String user, Snapshot snapshot, Snapshot current, boolean enforced, InternalQueries queries) {
         this.user = user;
         this.snapshot = snapshot;
         this.current = current;
         this.queries = queries;
         this.names = enforced ? Accounts.namesOf(current, user) : Set.of(user);
-        this.administrator = !enforced || names.contains(Accounts.ADMINISTRATORS);
+        this.earlier = current == snapshot
+                ? Optional.empty()
+                : Optional.of(new Permissions(user, snapshot, snapshot, enforced, queries));
+        this.administrator =
+                !enforced || (names.contains(Accounts.ADMINISTRATORS) && heldEarlier(Permissions::isAdministrator));
     }
 
     public String user() {
@@ -101,13 +110,17 @@ public final class Permissions {
     }
 
     public boolean may(Privilege privilege, Securable object) {
-        return manages(object) || granted(rightsOver(object)).contains(privilege);
+        return manages(object)
+                || (granted(rightsOver(object)).contains(privilege) && heldEarlier(then -> then.may(privilege, object)));
     }
 
     /** Whether the user has any right to the object, and so may know its shape. */
     public boolean sees(Securable object) {
-        return manages(object)
-                || !Collections.disjoint(granted(rightsOver(object)), object.privileges())
+        return manages(object) || (hasGrantIn(object) && heldEarlier(then -> then.sees(object)));
+    }
+
+    private boolean hasGrantIn(Securable object) {
+        return !Collections.disjoint(granted(rightsOver(object)), object.privileges())
                 || (object instanceof Securable.Schema(String schema)
                         && Rights.under(current, Tables.prefix(schema)).values().stream()
                                 .anyMatch(rights -> holds(rights, object.privileges())));
@@ -206,6 +219,10 @@ public final class Permissions {
                 && Accounts.find(current, user)
                         .filter(account -> job.id() > account.since())
                         .isPresent();
+    }
+
+    private boolean heldEarlier(Predicate<Permissions> right) {
+        return earlier.map(right::test).orElse(true);
     }
 
     private boolean holds(Rights rights, Set<Privilege> anyOf) {

@@ -101,6 +101,17 @@ public final class Accounts {
         put(change, reused ? account.withSince(change.snapshot().revision()) : account);
     }
 
+    /** Adapts a record from a backup to another cluster, in which no earlier user of an account's name has left anything. */
+    public static Transaction.Put restored(Transaction.Put record) {
+        if (!record.key().startsWith(PREFIX)) {
+            return record;
+        }
+        Account account = Json.read(record.json(), Account.class);
+        return account.since() == 0
+                ? record
+                : new Transaction.Put(record.key(), Json.write(account.withSince(0)), record.roots());
+    }
+
     public static void setPassword(Transaction.Builder change, String user, PasswordHash password) {
         put(change, get(change, user, Kind.USER).withPassword(password));
     }

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.ClusterCertificate;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.statement.FairQueue;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
@@ -169,6 +170,41 @@ final class CredentialsTest {
             }
             lineIsFull.join();
             assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "guesser-at-a-users-address-turns-her-away", failsWith = "Too many users are signing in")
+    void aUserGetsInBesideAGuesserAtHerAddressWhoConnectsAnewForEachGuess() {
+        Catalog catalog = new MemoryCatalog();
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", CHEAP));
+            return change.build();
+        });
+        var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
+        Logins logins = new Logins(catalog, SECRET, line);
+        assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "a guess", newConnection())).isEqualTo(SignIn.REFUSED);
+
+        FairQueue.Ticket hashing = line.join("another");
+        var lineIsFull = new CompletableFuture<Void>();
+        try (ExecutorService guessers = Executors.newCachedThreadPool()) {
+            for (int guess = 0; guess < 5; guess++) {
+                guessers.submit(() -> {
+                    try {
+                        logins.verify("ann", "a guess", newConnection());
+                    } catch (Logins.Busy _) {
+                        lineIsFull.complete(null);
+                    }
+                });
+            }
+            lineIsFull.join();
+            try {
+                assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+            } finally {
+                line.leave(hashing);
+            }
         }
     }
 

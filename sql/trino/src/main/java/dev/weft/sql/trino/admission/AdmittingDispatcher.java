@@ -1,10 +1,13 @@
 package dev.weft.sql.trino.admission;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import io.opentelemetry.api.trace.Span;
@@ -27,15 +30,21 @@ import io.trino.server.SessionPropertyDefaults;
 import io.trino.server.SessionSupplier;
 import io.trino.server.protocol.Slug;
 import io.trino.spi.QueryId;
+import java.util.Map;
 
 /** Trino's dispatcher, which takes a statement up only when {@link Admission} has given it a slot. */
 public final class AdmittingDispatcher extends DispatchManager {
     private final Admission admission;
     private final OpenTransactions transactions;
     private final WriteOutcomes outcomes;
+    private final Catalog catalog;
+
+    /** The catalog's revision when each statement arrived, for as long as the engine remembers the statement. */
+    private final Map<DispatchQuery, Long> arrivals = new MapMaker().weakKeys().makeMap();
 
     @Inject
     AdmittingDispatcher(
+            ClusterNode node,
             Admission admission,
             OpenTransactions transactions,
             OpenScopes scopes,
@@ -69,18 +78,30 @@ public final class AdmittingDispatcher extends DispatchManager {
         this.admission = admission;
         this.transactions = transactions;
         this.outcomes = scopes.outcomes();
+        this.catalog = node.catalog();
     }
 
     @Override
     public ListenableFuture<Void> createQuery(QueryId id, Span span, Slug slug, SessionContext context, String text) {
+        long revision = catalog.latest().revision();
         SettableFuture<Void> created = SettableFuture.create();
         admission.submit(id).thenRun(() -> created.setFuture(super.createQuery(id, span, slug, context, text)));
         created.addListener(
-                () -> getQueryTracker().tryGetQuery(id).ifPresent(this::track), MoreExecutors.directExecutor());
+                () -> getQueryTracker().tryGetQuery(id).ifPresent(query -> track(query, revision)), MoreExecutors.directExecutor());
         return Futures.nonCancellationPropagating(created);
     }
 
-    private void track(DispatchQuery query) {
+    /** Whether a statement is known to have arrived before the catalog had gone past a revision. */
+    boolean arrivedBy(QueryId id, long revision) {
+        return getQueryTracker()
+                .tryGetQuery(id)
+                .map(query -> arrivals.getOrDefault(query, Long.MAX_VALUE) <= revision)
+                // It has just expired, so it is among the oldest.
+                .orElse(true);
+    }
+
+    private void track(DispatchQuery query, long revision) {
+        arrivals.put(query, revision);
         admission.track(query);
         transactions.watch(query);
         query.addStateChangeListener(state -> {

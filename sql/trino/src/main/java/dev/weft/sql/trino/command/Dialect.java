@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.command;
 
 import static io.trino.spi.StandardErrorCode.EXCEEDED_TIME_LIMIT;
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.inject.Provider;
 import dev.weft.cluster.base.Deadline;
@@ -12,9 +13,15 @@ import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.heap.HeapGuard;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.tree.CreateCatalog;
+import io.trino.sql.tree.ExecuteImmediate;
+import io.trino.sql.tree.Explain;
+import io.trino.sql.tree.ExplainAnalyze;
 import io.trino.sql.tree.NodeLocation;
+import io.trino.sql.tree.Prepare;
 import io.trino.sql.tree.Statement;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,7 +72,23 @@ public final class Dialect extends SqlParser {
                 },
                 parse);
         AnalysisSize.addTree(parsed);
+        requireNoWrappedSecret(parsed);
         return parsed;
+    }
+
+    /** Refuses to prepare or explain the statements that can hold a secret, but which Trino would not run in that way. */
+    private static void requireNoWrappedSecret(Statement statement) {
+        Optional<Statement> wrapped = switch (statement) {
+            case Prepare prepare -> Optional.of(prepare.getStatement());
+            case Explain explain -> Optional.of(explain.getStatement());
+            case ExplainAnalyze explain -> Optional.of(explain.getStatement());
+            default -> Optional.empty();
+        };
+        if (wrapped.filter(inner -> inner instanceof CreateCatalog || inner instanceof ExecuteImmediate)
+                .isPresent()) {
+            throw new TrinoException(NOT_SUPPORTED, "This statement cannot stand inside another; send it by itself");
+        }
+        wrapped.ifPresent(Dialect::requireNoWrappedSecret);
     }
 
     private String translate(String sql) {
@@ -75,6 +98,8 @@ public final class Dialect extends SqlParser {
         AnalysisSize.addText(sql);
         Nesting.check(sql);
         NestedStatements.requireNoSecretInPieces(sql);
+        // A malformed command may hold a secret, and only a statement that fails this early is recorded without it.
+        NestedStatements.commandIn(sql).ifPresent(commands::parse);
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;
         return commands.asCall(sql.substring(start))
