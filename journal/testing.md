@@ -69,6 +69,9 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The rarest planted bug of the store, a pin older than the collector's last question, fell from 1 to 0 in 300 schedules, and got `SnapshotPinsTest` (7a75b48) | **Stricter.** The reviewer removed that safeguard: the new test failed, and so did one of 1,000 new schedules, which passes with the safeguard. At such a rate the suite's 60 schedules were never likely to meet it |
 | The simulated store answers that it has no report of another node, where it threw (0ed47c9) | **As strict.** The store had begun to ask. But so this simulation never passes over a bad disk; `TroubledNodesTest` and `weft faults` do |
 | `PlannerTest`, a residual plan on the rack, after it had failed: its time is bounded against the plain plan's, in place of its busiest node against its mean (3e1d0c7) | **As strict about time, but evenness is no longer asserted.** It is no fault test. The reason given is true: in float32 the mean node went from 7.79 to 7.17 s and the busiest from 7.99 to 8.04 s, so the old bound of 1.1 met 1.12. When it was written, that bound allowed 8.57 s in float32 and 6.56 s in mixed precision; the new ones allow 8.28 and 6.42 s. With the stream left unrounded, the new test fails (1.194 against 1.19) and the old would pass. The busiest node's bytes are still bounded, for 400 and 1,000 nodes |
+| `RestoreRulesTest`, rewritten for a restore that appears in one step | **Stricter.** The old test demanded that only the same backup could follow a broken restore, which was the bug. The new ones demand that nothing shows before the last commit and that no write is overwritten |
+| `CredentialsTest`, a flood of guesses: the user signs in on her own connection, not from the guessers' origin | **Weaker on purpose, and the old one was wrong:** what it demanded let a guesser skip the hash. The case that it no longer covers is [an open bug](bugs/guesser-at-a-users-address-turns-her-away.md), with a test of its own |
+| `CatalogOutageTest` gives its command a session, and `GuardedClusterTest` expects v2 of the backup protocol | **Stricter.** No assertion was loosened, and together they demand four more refusals |
 | `HostileClientsTest` no longer expects a long `strpos` to be refused (de0aa6a) | **Stricter.** That limit was removed on purpose, and a far longer search must now stop when it is killed. Eight more spinning queries and one more kind of thread are watched |
 | `EncryptedLinkTest` damages a stream in seven ways in place of two (b4d2388) | **Stricter.** It demands exactly the records before the damage, where any prefix passed. It forgives only the two bytes of a header that TLS 1.3 ignores |
 | `ExecutorTest`: odd seeds of the keyed cases expect 2,000 keys in an example | **As strict.** The bits must still be the reference's, now also with divided lookups. Even seeds are as they were |

@@ -13,3 +13,5 @@
 **Fix.** Every request to a transfer service has a line, with its model, version and tag, unless it is a successful step of a transfer that has its line already. The step that makes a restore take effect has its own. A change to users or grants that is too long for a line is recorded from its parsed form, one line for each grantee, which also defeats padding by repeated names.
 
 **Cost.** None.
+
+**Second look.** By reading: the path and the three recorded parameters cannot be pushed out of a line, and a long grant is recorded from its parsed form. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** A restore now [appears in one step](second-restore-overwrote-confirmed-rows.md), and begins by discarding what another has staged. If an earlier release left its mark, any backup is taken once nothing named is left, and the stray records go with the mark. The tables that such a restore had already shown must be dropped first, since they may have been written to.
 
 **Cost.** None.
+
+**Second look.** By reading: each step checks the lease, the emptiness and whose records are staged, so two restores cannot mix. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** It asks `WriteOutcomes`, which also rules out any later commit, whatever ended the statement. A committed write is `finished`, and one whose commit had begun is `unknown`. A command that raises its own error after a commit, such as a `TRAIN` whose job fails, is `failed`, and its `detail` says that it had committed. A grant whose outcome is unknown gets such a line among the grants too. `system.runtime.queries` still shows the engine's own state.
 
 **Cost.** None.
+
+**Second look.** By reading: every end of a statement with an error asks `WriteOutcomes` before its line is written. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** A backup deletes them as soon as it holds the folder's lock. If the index cannot be read, it deletes nothing and fails.
 
 **Cost.** None.
+
+**Second look.** By reading: files are deleted only under the lock, and only after the index has been synced and read. Nothing was found.

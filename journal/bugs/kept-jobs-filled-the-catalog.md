@@ -15,3 +15,5 @@
 charges it at its start for all the checkpoints that it may keep. `DROP MODEL` deletes by prefix, so its transaction no longer grows with the model's versions.
 
 **Cost.** A job that may keep thousands of checkpoints is refused on a gateway with a small heap, although it might have committed fewer. 10,000 count as 8 MB.
+
+**Second look.** By reading: sweeps count as freed, and stopping a job, revoking and dropping only shrink the catalog, so they pass when it is full. Nothing was found.

@@ -10,6 +10,8 @@
 
 **Cause.** A name was reserved only while it owned something, and jobs and views know their users by name alone.
 
-**Fix.** The name also stays reserved while a view runs as it. An account that reuses a name records the revision at which it did, and only later jobs are its own. The engine's list of recent queries, which a gateway keeps for minutes, still goes by the name alone. Without the fix the test stops at the view, so its part about jobs was not seen to fail.
+**Fix.** The name also stays reserved while a view runs as it. An account that reuses a name records the revision at which it did, and only later jobs are its own. Without the fix the test stops at the view, so its part about jobs was not seen to fail.
 
 **Cost.** An account's record has a new field, `since`.
+
+**Second look.** On a cluster, the list of queries did show the dropped user's texts, which is [now mended](new-user-saw-a-dropped-ones-statements.md). Reading found that the new field [did not survive a restore](restored-user-lost-sight-of-her-jobs.md).

@@ -13,3 +13,5 @@
 **Fix.** Every key of a schema or table is made through `Tables.canonical`. The guard looks for a stored table first, as the resolver of names does. The leader mends split schemas within a second, also those from a backup (`SchemaRepair`). If the name has been taken since, the schema and its tables become `payroll_2`, and the log says so. The repair is new code, so its test could not be run without it. Also tried with capitals: renaming tables, views and columns, `ADD COLUMN ... AFTER`, and the names of the built-in schemas.
 
 **Cost.** None.
+
+**Second look.** On a cluster: schemas and models named with capitals, `İ`, `ſ`, `/` and `%2F`, renames onto a model's name, and tables named as another's `$files`. None reached another user's objects.

@@ -13,3 +13,5 @@
 **Fix.** The transaction that reveals the backup first deletes all accounts, rights and attached catalogs.
 
 **Cost.** Catalogs that were attached before the restore must be attached again. If the backup's `admin` never changed the first password, `admin` has the new cluster's first password afterwards.
+
+**Second look.** By reading: the sweeps come before the move, in the same transaction. The trial cluster's ended jobs stay in `system.jobs`, since they describe the cluster.

@@ -13,3 +13,5 @@
 **Fix.** It is the fix of [kept jobs](kept-jobs-filled-the-catalog.md): every statement's commit is checked, and recipes count for the model's owner.
 
 **Cost.** None beyond that fix's.
+
+**Second look.** By reading, with [kept jobs](kept-jobs-filled-the-catalog.md): a statement's commit passes the quota unless it only settles writes. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** It is the fix of [kept jobs](kept-jobs-filled-the-catalog.md): every statement's commit is checked, and a schedule counts for its model's owner.
 
 **Cost.** None beyond that fix's.
+
+**Second look.** By reading, with [kept jobs](kept-jobs-filled-the-catalog.md): a schedule's record is charged to its model's owner. Nothing was found.

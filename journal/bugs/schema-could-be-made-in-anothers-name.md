@@ -13,3 +13,5 @@
 **Fix.** The statement is refused unless it names its own sender, also for administrators, since there is no change of owner.
 
 **Cost.** None.
+
+**Second look.** On a cluster, `SET AUTHORIZATION` of a schema and of a view was refused too.

@@ -13,3 +13,5 @@
 **Fix.** In a transaction, roles and grants are now read from the snapshot that the request's sign-in has just brought up to date. That also covers the right to a model's source, and `system.trace`.
 
 **Cost.** If a table is dropped or renamed during a transaction, those who could read it only by a grant on the table itself are refused it there, since that grant can no longer be looked up.
+
+**Second look.** On a cluster, this fix let [a new grant open the old snapshot](grant-opened-an-earlier-snapshot.md), and [another user could join a transaction](transaction-lent-its-users-rights.md). Both are mended.

@@ -13,3 +13,5 @@
 **Fix.** A sign-in that could not be checked may call no procedure, and of the system's tables it may read only `system.jobs` and the lists of nodes, which is all that `weft status` needs.
 
 **Cost.** While the gateways have no majority, nobody can list or kill queries where passwords are asked. A client can still cancel its own statement.
+
+**Second look.** By reading: commands, procedures, the system's tables and attached catalogs each ask for a confirmed sign-in. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** A page of a query that the engine does not know is cut, however the query came to be forgotten. The system's own queries are judged by the query itself, without a lookup. The test needs the new interface, so it was seen to fail with the old rule put back, not on the old build.
 
 **Cost.** In that last second, an ordinary statement's page loses its figures and its error's text too.
+
+**Second look.** By reading: the mark lasts as long as the engine's record, and a page without that record is cut. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** This is refused unless the inner view and its schema belong to the outer view's owner or to administrators.
 
 **Cost.** Others can no longer read a view over a third user's view with `SECURITY INVOKER`, even an honest one. The error names the view.
+
+**Second look.** By reading: the check covers the owners of both the inner view and its schema, at any depth. Nothing was found.

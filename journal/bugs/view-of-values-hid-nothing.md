@@ -13,3 +13,5 @@
 **Fix.** The guard also marks each view inside another's that the sender may not read, and such a mark raises the barrier.
 
 **Cost.** A reader who may read all the tables, but not a view between, can no longer explain the outer view.
+
+**Second look.** By reading the guard: each inner view is judged by the sender's own right to it. Nothing was found.

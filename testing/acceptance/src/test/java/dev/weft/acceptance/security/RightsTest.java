@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class RightsTest {
     private static final String PATIENTS =
             "SELECT id, IF(id = 1, 'flu', 'rare') diagnosis, id % 2 = 0 y FROM UNNEST(sequence(1, 40)) t(id)";
+
+    private static final Pattern NEXT_PATH = Pattern.compile("\"nextUri\":\"https://[^/]+([^\"]+)");
 
     private static GuardedCluster cluster;
     private static Sql admin;
@@ -218,9 +222,32 @@ final class RightsTest {
     }
 
     @Test
+    void nobodyJoinsAnothersTransaction() throws Exception {
+        user("stowaway");
+        try (Sql host = cluster.admin(0)) {
+            host.connection().setAutoCommit(false);
+            host.run("SHOW USERS");
+            Object id = admin.column("SELECT max_by(transaction_id, create_time) FROM system.runtime.transactions"
+                            + " WHERE NOT auto_commit_context")
+                    .getFirst();
+            String[] headers = ObjectArrays.concat(
+                    signedInAs("stowaway"), new String[] {"X-Trino-Transaction-Id", id.toString()}, String.class);
+
+            String page = cluster.http("https", cluster.port(0), "POST", "/v1/statement", headers)
+                    .body();
+            for (Matcher next = NEXT_PATH.matcher(page); next.find(); next = NEXT_PATH.matcher(page)) {
+                page = cluster.http("https", cluster.port(0), "GET", next.group(1), headers)
+                        .body();
+            }
+            assertThat(page).contains("Cannot use another user's transaction");
+            host.run("SHOW USERS");
+        }
+    }
+
+    @Test
     void aNewUserSeesNoStatementOfADroppedOneOfTheSameName() {
         user("intern").run("SELECT 'of the first intern'");
-        admin.run("DROP USER intern");
+        run(admin, "DROP USER intern", "CREATE ROLE intern", "DROP ROLE intern");
         Sql second = user("intern");
         second.run("SELECT 'of the second intern'");
 

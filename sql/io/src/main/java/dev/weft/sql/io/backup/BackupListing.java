@@ -64,7 +64,9 @@ public record BackupListing(
                 cluster,
                 revision,
                 takenAt,
-                records.stream().map(fileRefRewriter::of).toList(),
+                ContentAge.withModelsDated(records).stream()
+                        .map(fileRefRewriter::of)
+                        .toList(),
                 copies);
     }
 

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** Finds the statement that another one prepares or executes, so that the secrets in it can be kept from being recorded. */
 public final class NestedStatements {
     private static final Pattern ROUTINE = Pattern.compile(Command.ROUTINE, Pattern.CASE_INSENSITIVE);
-    private static final Pattern TAKES_A_SECRET = 
+    private static final Pattern TAKES_A_SECRET =
             Pattern.compile("(?i)(create|alter|replace)\\s*+(user|catalog)|password\\s*+'");
 
     private NestedStatements() {}

@@ -8,6 +8,7 @@ import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -50,6 +51,19 @@ public final class ContentAge {
                 .flatMap(object -> derived(snapshot, object))
                 .map(age -> entry.as(Rights.class).withContentSince(age).asRecord(entry.key()))
                 .orElseGet(() -> new Put(entry.key(), entry.json(), entry.roots()));
+    }
+
+    /** Dates the models in a backup of an earlier release. That must be done before a restore gives their files new names. */
+    public static List<Put> withModelsDated(List<Put> records) {
+        List<Entry> entries = records.stream()
+                .map(record -> new Entry(record.key(), record.json(), 0, record.roots()))
+                .toList();
+        Snapshot snapshot = Snapshot.EMPTY.advance(0, entries, List.of());
+        return entries.stream()
+                .map(entry -> entry.key().startsWith(Rights.key(Models.PREFIX))
+                        ? backedUp(snapshot, entry)
+                        : new Put(entry.key(), entry.json(), entry.roots()))
+                .toList();
     }
 
     /** An object's age, if that can follow from more than its rights. */

@@ -111,7 +111,8 @@ public final class Permissions {
 
     public boolean may(Privilege privilege, Securable object) {
         return manages(object)
-                || (granted(rightsOver(object)).contains(privilege) && heldEarlier(then -> then.may(privilege, object)));
+                || (granted(rightsOver(object)).contains(privilege)
+                        && heldEarlier(then -> then.may(privilege, object)));
     }
 
     /** Whether the user has any right to the object, and so may know its shape. */

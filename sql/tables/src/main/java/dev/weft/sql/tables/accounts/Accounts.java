@@ -121,11 +121,12 @@ public final class Accounts {
      * transaction: {@link #forgetSome} does that, and the name cannot be used again until it has.
      */
     public static void drop(Transaction.Builder change, String name, Kind kind) {
-        get(change, name, kind);
+        Account dropped = get(change, name, kind);
         if (BUILT_IN.containsKey(name)) {
             throw new TrinoException(INVALID_ARGUMENTS, "'%s' is built in, and cannot be dropped".formatted(name));
         }
-        if (kind == Kind.USER) {
+        // A role may have taken the name of a dropped user, which must not be forgotten with it.
+        if (kind == Kind.USER || dropped.since() != 0) {
             put(change, Account.bare(name, Kind.FORMER_USER));
         } else {
             change.delete(PREFIX + name);

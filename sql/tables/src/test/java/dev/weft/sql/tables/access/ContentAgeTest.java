@@ -2,6 +2,7 @@ package dev.weft.sql.tables.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -60,9 +61,15 @@ final class ContentAgeTest {
     }
 
     @Test
-    void anEarlierReleasesBackupKeepsTheInputsOfAClonedModelOfAViewClosed() {
+    void aCloneInAnEarlierReleasesBackupIsDatedBeforeItsFileIsRenamed() {
         narrowTheViewAndLeaveOnlyAClone();
-        assertThat(opensInputs(restored(ContentAgeTest::asItIs), "clone")).isFalse();
+        List<Put> backup =
+                catalog.snapshot().scan("").stream().map(ContentAgeTest::asItIs).toList();
+
+        assertThat(ContentAge.withModelsDated(backup))
+                .filteredOn(record -> record.key().equals(Rights.key(Models.key("clone"))))
+                .map(record -> Json.read(record.json(), Rights.class).contentSince())
+                .containsExactly(Optional.of(inputs.encoding().id().lease()));
     }
 
     private void narrowTheViewAndLeaveOnlyAClone() {

@@ -87,7 +87,8 @@ public final class AdmittingDispatcher extends DispatchManager {
         SettableFuture<Void> created = SettableFuture.create();
         admission.submit(id).thenRun(() -> created.setFuture(super.createQuery(id, span, slug, context, text)));
         created.addListener(
-                () -> getQueryTracker().tryGetQuery(id).ifPresent(query -> track(query, revision)), MoreExecutors.directExecutor());
+                () -> getQueryTracker().tryGetQuery(id).ifPresent(query -> track(query, revision)),
+                MoreExecutors.directExecutor());
         return Futures.nonCancellationPropagating(created);
     }
 

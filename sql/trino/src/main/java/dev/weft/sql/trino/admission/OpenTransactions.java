@@ -3,6 +3,7 @@ package dev.weft.sql.trino.admission;
 import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
 
 import com.google.inject.Inject;
+import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.accounts.Accounts;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
@@ -49,6 +50,11 @@ public final class OpenTransactions {
                     QUERY_QUEUE_FULL,
                     "Too many transactions are open, of yours or in all; nothing was changed, and the statement can be retried");
         }
+    }
+
+    /** Refuses to let a user into another's transaction, which would lend her the other's rights. */
+    public synchronized void requireOwn(TransactionId id, String user) {
+        Permissions.require(users.getOrDefault(id, user).equals(user), "use another user's transaction");
     }
 
     private synchronized void add(TransactionId id, String user) {

@@ -40,7 +40,8 @@ public final class OwnQueriesTable extends QuerySystemTable {
             ConnectorTransactionHandle transaction, ConnectorSession session, TupleDomain<Integer> constraint) {
         RecordCursor rows = super.cursor(transaction, session, constraint);
         Snapshot snapshot = catalog.latest();
-        long since = Accounts.find(snapshot, session.getUser()).map(Account::since).orElse(0L);
+        long since =
+                Accounts.find(snapshot, session.getUser()).map(Account::since).orElse(0L);
         if (since == 0 || Accounts.namesOf(snapshot, session.getUser()).contains(Accounts.ADMINISTRATORS)) {
             return rows;
         }

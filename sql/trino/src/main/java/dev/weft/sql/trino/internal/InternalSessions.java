@@ -4,6 +4,7 @@ import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.admission.OpenTransactions;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
@@ -13,7 +14,8 @@ import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
 
 /** Marks an internal query as such, and gives it the start time that it asked for. Keeps a client's joins to the usual number of nodes. */
-public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes, Admission admission)
+public record InternalSessions(
+        QuerySessionSupplier ordinary, OpenScopes scopes, Admission admission, OpenTransactions transactions)
         implements SessionSupplier {
     @Inject
     public InternalSessions {}
@@ -21,6 +23,7 @@ public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes,
     @Override
     public Session createSession(QueryId id, Span span, SessionContext context) {
         Session session = ordinary.createSession(id, span, context);
+        context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, session.getUser()));
         return scopes.internalQuery(context.getTraceToken(), session.getUser())
                 .map(query -> QueryOrigin.ofSystem(session)
                         .setStart(query.settings().start())

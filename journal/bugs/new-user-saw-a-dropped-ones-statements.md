@@ -1,0 +1,15 @@
+# A new user saw the recent statements of a dropped user of the same name
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `RightsTest.aNewUserSeesNoStatementOfADroppedOneOfTheSameName`
+
+**How it showed.** `system.runtime.queries` showed her their texts for some minutes. It was shown on a running cluster before the fix; the test was run only with it.
+
+**Cause.** Trino shows users whatever bears their name, without asking. And a role that had the name in between erased the record that it had been used.
+
+**Fix.** A gateway notes the catalog's revision as each statement arrives, and `OwnQueriesTable` leaves out what came before the account. Dropping such a role puts the record back. A statement of the dropped user that is still running can be killed by the new one, if she guesses its id.
+
+**Cost.** None.
