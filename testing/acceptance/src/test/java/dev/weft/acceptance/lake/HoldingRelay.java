@@ -9,13 +9,17 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
-/** Passes requests on to an S3 server, but can hold back those for Parquet files. That stops a statement in its middle. */
+/** Passes requests on to an S3 server, but can hold back those for Parquet files, or any others. That stops a statement in its middle. */
 final class HoldingRelay implements AutoCloseable {
+    private static final Pattern PARQUET = Pattern.compile("\\.parquet HTTP/");
+
     private final PortRange ports = PortRange.claim(1);
     private final ServerSocket listener;
     private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
     private volatile boolean holding;
+    private volatile Pattern held = PARQUET;
 
     HoldingRelay(String server) throws IOException {
         listener = new ServerSocket(ports.first(), 0, InetAddress.getLoopbackAddress());
@@ -39,6 +43,12 @@ final class HoldingRelay implements AutoCloseable {
     }
 
     void hold() {
+        hold(PARQUET);
+    }
+
+    /** Holds back the requests in whose text a pattern is found. */
+    void hold(Pattern requests) {
+        held = requests;
         holding = false;
         released = new CompletableFuture<>();
     }
@@ -57,7 +67,7 @@ final class HoldingRelay implements AutoCloseable {
                 to) {
             var buffer = new byte[1 << 16];
             for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
-                if (new String(buffer, 0, count, ISO_8859_1).contains(".parquet HTTP/")) {
+                if (held.matcher(new String(buffer, 0, count, ISO_8859_1)).find()) {
                     holding = true;
                     released.join();
                 }

@@ -8,7 +8,11 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -361,6 +366,119 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void noTableIsMadeWhileACommitToTheDroppedOneCanStillArrive() throws IOException {
+        try (var lake = Warehouse.attach("paused", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t (x bigint)");
+            var insert = heldAt(relay, "PUT \\S*v2.metadata.json", lake, "INSERT INTO #.t VALUES 1");
+            lake.execute("DROP TABLE t");
+            lake.refuses("CREATE TABLE t AS SELECT BIGINT '42' x", "is still being changed");
+            relay.release();
+
+            assertThatThrownBy(insert::join).hasMessageContaining("was dropped");
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            lake.execute("CREATE TABLE t AS SELECT BIGINT '42' x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg during", "iceberg after", "parquet during", "parquet after"})
+    void aCreationIsNotConfirmedIfTheDropOfItsRivalDeletesItsFiles(String race) throws IOException {
+        String[] kindAndMoment = race.split(" ");
+        try (var lake = Warehouse.attach(kindAndMoment[1], kindAndMoment[0], "s3");
+                var second = new HoldingRelay(s3.endpoint())) {
+            // Put aside and brought back, the rival is like a table whose own creation was slow.
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path rival = Files.move(lake.folder().resolve("t"), lake.folder().resolve("_rival"));
+            var create =
+                    heldAt(relay, "PUT \\S*(v1.metadata|_weft_files).json", lake, "CREATE TABLE #.t AS SELECT 2 x");
+            Command.run("cp", "-rT", rival.toString(), lake.folder() + "/t").orThrow();
+            var drop = heldAt(second, "POST \\S*\\?delete", lake, "DROP TABLE #.t");
+            if (kindAndMoment[1].equals("after")) {
+                second.release();
+                drop.join();
+            }
+            relay.release();
+
+            assertThatThrownBy(create::join).hasMessageMatching("(?s).*(dropped|Another statement created).*");
+            second.release();
+            drop.join();
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    @Test
+    void aTableBelowAnothersDataKeepsItsFiles() throws IOException {
+        try (var lake = Warehouse.attach("nesting", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("CREATE CATALOG below USING iceberg WITH (location = '%s/t/data')".formatted(lake.location()));
+            lake.execute("CREATE TABLE below.main.kept AS SELECT 2 x");
+            for (Path file : filesIn(lake.folder())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            }
+            for (String deletion : List.of("ALTER TABLE t EXECUTE remove_orphan_files", "DROP TABLE t")) {
+                lake.execute(deletion);
+                assertThat(lake.session().column("TABLE below.main.kept")).containsExactly(2);
+            }
+        }
+    }
+
+    @Test
+    void anIcebergPageThatDoesNotMatchItsChecksumIsRefused() throws IOException {
+        try (var lake = Warehouse.attach("flipped", "iceberg", "disk")) {
+            createWithFlippedBit(lake);
+            lake.refuses("SELECT max(v + 1) FROM t", DamagedParquet.FLIPPED_BIT.complaint());
+        }
+    }
+
+    @Test
+    @KnownBug(value = "returned-parquet-file-is-taken-for-a-leftover", failsWith = "neither read nor refused")
+    void aFileThatReturnsToALaterTableOfItsFolderIsNotPassedOver() throws IOException {
+        try (var lake = Warehouse.attach("returned", "parquet", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path file = filesIn(lake.folder()).stream()
+                    .filter(path -> path.toString().endsWith(".parquet"))
+                    .findAny()
+                    .orElseThrow();
+            byte[] saved = Files.readAllBytes(file);
+            lake.execute("DROP TABLE t");
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            Files.write(file, saved);
+
+            assertThatThrownBy(() -> lake.session().run("TABLE t"), "neither read nor refused")
+                    .hasMessageContaining("rename it if its rows belong to the table");
+        }
+    }
+
+    @Test
+    void aDamagedTextIsRefusedThroughACatalogServiceToo() throws IOException {
+        try (var lake = Warehouse.attach("served", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t WITH (compression_codec = 'NONE') AS SELECT 'caffe' v");
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("reading", keys(s3.endpoint())));
+                assertThat(lake.session().column("TABLE reading.main.t")).containsExactly("caffe");
+                Path file = filesIn(lake.folder().resolve("t/data")).getFirst();
+                Files.writeString(file, Files.readString(file, ISO_8859_1).replace("caffe", "caffé"), ISO_8859_1);
+                lake.refuses("TABLE reading.main.t", "text that is not UTF-8");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(value = "catalog-service-deletes-foreign-files", failsWith = "another program's file")
+    void aSearchForOrphansThroughACatalogServiceSparesOtherFiles() throws IOException {
+        try (var lake = Warehouse.attach("swept", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path bystander = Files.setLastModifiedTime(lake.write("t/march.csv", "a copy"), FileTime.fromMillis(0));
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("sweeping", keys(s3.endpoint())));
+                lake.execute("ALTER TABLE sweeping.main.t EXECUTE remove_orphan_files");
+            }
+            assertThat(bystander).as("another program's file").exists();
+        }
+    }
+
+    @Test
     void aCreationThatFailsLeavesItsFolderFreeForTheNext() throws IOException {
         try (var lake = Warehouse.attach("failing", "iceberg", "disk")) {
             var slow = heldAfterWriting(lake, "CREATE OR REPLACE TABLE %s.main.t AS".formatted(lake.name()));
@@ -530,6 +648,19 @@ final class OtherPeoplesFilesTest {
     /** Starts a statement that reads {@link #HELD_ROW}, and returns once it waits for that row. */
     private static CompletableFuture<Void> held(String statement) {
         relay.hold();
+        return startedUntilHeld(relay, statement);
+    }
+
+    /** Starts a statement on the warehouse {@code #}, and returns once a relay holds back one of its requests to S3. */
+    private static CompletableFuture<Void> heldAt(HoldingRelay way, String request, Warehouse lake, String statement) {
+        String catalog = lake.name() + "_" + URI.create(way.endpoint()).getPort();
+        sql.execute("CREATE CATALOG %s USING %s WITH (location = '%s'%s)"
+                .formatted(catalog, lake.name().split("_")[1], lake.location(), keys(way.endpoint())));
+        way.hold(Pattern.compile(request));
+        return startedUntilHeld(way, statement.replace("#", catalog + ".main"));
+    }
+
+    private static CompletableFuture<Void> startedUntilHeld(HoldingRelay way, String statement) {
         var running = CompletableFuture.runAsync(
                 () -> {
                     try (Sql writer = cluster.connect(0)) {
@@ -537,7 +668,7 @@ final class OtherPeoplesFilesTest {
                     }
                 },
                 Thread::startVirtualThread);
-        Await.until("the statement waits for its row", () -> running.isDone() || relay.isHolding());
+        Await.until("the statement is held", () -> running.isDone() || way.isHolding());
         assertThat(running).isNotDone();
         return running;
     }
@@ -548,6 +679,17 @@ final class OtherPeoplesFilesTest {
                 "a file is being written",
                 () -> !filesIn(lake.folder().resolve("t/data")).isEmpty());
         return running;
+    }
+
+    /** Puts the damaged file in the place of the table's own, and pads it before its footer to the length that the table records. */
+    private static void createWithFlippedBit(Warehouse lake) throws IOException {
+        lake.execute("CREATE TABLE t AS SELECT 1000 v");
+        Path file = filesIn(lake.folder().resolve("t/data")).getFirst();
+        byte[] damaged = DamagedParquet.FLIPPED_BIT.bytes();
+        int tail = 8 + ByteBuffer.wrap(damaged).order(ByteOrder.LITTLE_ENDIAN).getInt(damaged.length - 8);
+        byte[] padded = Arrays.copyOf(damaged, (int) Files.size(file));
+        System.arraycopy(damaged, damaged.length - tail, padded, padded.length - tail, tail);
+        Files.write(file, padded);
     }
 
     private static List<Path> filesIn(Path folder) throws IOException {

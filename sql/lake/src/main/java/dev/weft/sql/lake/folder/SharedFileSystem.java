@@ -182,7 +182,7 @@ final class SharedFileSystem implements TrinoFileSystem {
     }
 
     /** @param forWriting makes the folders that are missing, and syncs the name of each, whoever made it */
-    private OpenFolder open(Path path, boolean forWriting) throws IOException {
+    OpenFolder open(Path path, boolean forWriting) throws IOException {
         if (!path.startsWith(root)) {
             throw new IOException(path + " is not below " + root);
         }
@@ -204,7 +204,7 @@ final class SharedFileSystem implements TrinoFileSystem {
     }
 
     /** A folder whose entries are reached through its descriptor, and not by their paths. */
-    private record OpenFolder(Path path, SecureDirectoryStream<Path> entries) implements AutoCloseable {
+    record OpenFolder(Path path, SecureDirectoryStream<Path> entries) implements AutoCloseable {
         Optional<BasicFileAttributes> find(Path name) throws IOException {
             try {
                 return Optional.of(entries.getFileAttributeView(name, BasicFileAttributeView.class, NOFOLLOW_LINKS)

@@ -2,6 +2,7 @@ package dev.weft.sql.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import com.google.inject.Inject;
 import dev.weft.sql.lake.folder.LakeFolder;
@@ -24,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
@@ -106,8 +109,28 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         if (home.holdsTable()) {
             throw new CommitFailedException("Another writer changed the table %s first", tableName);
         }
+        checkCanCreate(metadata);
+        publishAndConfirm(metadata, 1, () -> canStillCreate(metadata));
+    }
+
+    private void checkCanCreate(TableMetadata metadata) {
+        home.markers().checkOnlyCommitsTo(metadata.uuid());
         checkCanCommit(null, metadata);
-        publish(metadata, 1);
+    }
+
+    /** Another table of this name may have come and gone since the first check, and its drop deletes this one's files. */
+    private boolean canStillCreate(TableMetadata metadata) {
+        try {
+            checkCanCreate(metadata);
+            return true;
+        } catch (RuntimeException e) {
+            if (isOfMissingFile(e)
+                    || e instanceof TrinoException refusal
+                            && refusal.getErrorCode().equals(StandardErrorCode.TRANSACTION_CONFLICT.toErrorCode())) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /**
@@ -116,6 +139,10 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
      */
     @Override
     protected void commitToExistingTable(TableMetadata base, TableMetadata metadata) {
+        home.markers().duringCommit(base.uuid(), () -> commitNextVersion(base, metadata));
+    }
+
+    private void commitNextVersion(TableMetadata base, TableMetadata metadata) {
         List<Location> versions = home.writableVersions();
         if (!isStillThere(base)) {
             throw new TrinoException(
@@ -128,9 +155,14 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
             throw new CommitFailedException("Another writer changed the table %s first", tableName);
         }
         checkCanCommit(base, metadata);
-        Location published = publish(metadata, version.orElseThrow() + 1);
+        publishAndConfirm(metadata, version.orElseThrow() + 1, () -> isStillThere(base));
+    }
+
+    /** @param isUntouched tells, once the version is published, that no drop has come between. Otherwise it is withdrawn */
+    private void publishAndConfirm(TableMetadata metadata, int number, BooleanSupplier isUntouched) {
+        Location published = publish(metadata, number);
         try {
-            if (!isStillThere(base)) {
+            if (!isUntouched.getAsBoolean()) {
                 if (Objects.equals(home.read(published).uuid(), metadata.uuid())) {
                     folder.files().deleteFile(published);
                 }
@@ -140,23 +172,39 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
             // Any other exception would make Iceberg delete the files that the published version names.
             throw new CommitStateUnknownException(e);
         }
+        writeHint(number);
     }
 
     private boolean isStillThere(TableMetadata base) {
         try {
             return Objects.equals(
                     home.read(Location.of(currentMetadataLocation)).uuid(), base.uuid());
-        } catch (NotFoundException _) {
-            return false;
+        } catch (RuntimeException e) {
+            if (isOfMissingFile(e)) {
+                return false;
+            }
+            throw e;
         }
+    }
+
+    /** On S3, a file is found missing only when it is read, and Iceberg reports that like any other failure. */
+    private static boolean isOfMissingFile(RuntimeException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof NotFoundException || cause instanceof FileNotFoundException);
     }
 
     /** A node that lacks the mount writes to its own disk, and a DROP TABLE deletes the files of a write that is under way. */
     private void checkCanCommit(TableMetadata base, TableMetadata metadata) {
         home.checkWritesHere(metadata);
         var table = new BaseTable(new StaticTableOperations(metadata, io()), tableName);
-        Optional<String> missing = metadata.snapshots().stream()
+        List<Snapshot> snapshots = metadata.snapshots().stream()
                 .filter(snapshot -> base == null || base.snapshot(snapshot.snapshotId()) == null)
+                .toList();
+        Optional<String> missingList = snapshots.stream()
+                .map(Snapshot::manifestListLocation)
+                .filter(list -> !io().newInputFile(list).exists())
+                .findAny();
+        Optional<String> missing = missingList.or(() -> snapshots.stream()
                 .map(snapshot ->
                         SnapshotChanges.builderFor(table).snapshot(snapshot).build())
                 .flatMap(added -> Stream.<ContentFile<?>>concat(
@@ -164,7 +212,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                 .gather(Gatherers.mapConcurrent(
                         LOOKUPS_AT_ONCE, file -> Optional.of(file.location()).filter(_ -> !isWhole(file))))
                 .flatMap(Optional::stream)
-                .findAny();
+                .findAny());
         if (missing.isPresent()) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,
@@ -195,8 +243,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                     .setProperties(Map.of(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "false"))
                     .build();
         }
-        Location versions = home.metadata();
-        Location file = versions.appendPath("v" + number + ".metadata.json");
+        Location file = home.metadata().appendPath("v" + number + ".metadata.json");
         try {
             if (!folder.publish(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8))) {
                 throw new CommitFailedException("Another writer changed the table %s first", tableName);
@@ -205,14 +252,17 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
             throw new CommitStateUnknownException(e);
         }
         metastore.invalidateTable(database, tableName);
+        return file;
+    }
+
+    private void writeHint(int number) {
         try {
             folder.files()
-                    .newOutputFile(versions.appendPath("version-hint.text"))
+                    .newOutputFile(home.metadata().appendPath("version-hint.text"))
                     .createOrOverwrite(String.valueOf(number).getBytes(UTF_8));
         } catch (IOException | TrinoException e) {
             Logger.get(FolderTableOperations.class)
-                    .warn("Committed %s, but could not update the hint for other readers", file);
+                    .warn("Committed to %s, but could not update the hint for other readers", home.location());
         }
-        return file;
     }
 }

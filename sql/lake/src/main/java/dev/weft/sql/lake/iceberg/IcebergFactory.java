@@ -9,6 +9,7 @@ import com.google.inject.Module;
 import com.google.inject.util.Modules;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
+import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.StorageSettings;
 import dev.weft.sql.spi.Overlay;
@@ -19,6 +20,7 @@ import io.trino.metastore.HiveMetastoreFactory;
 import io.trino.metastore.RawHiveMetastoreFactory;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergConnectorFactory;
+import io.trino.plugin.iceberg.IcebergFileFormat;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
 import io.trino.plugin.iceberg.IcebergSplit;
 import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
@@ -54,6 +56,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Trino's Iceberg connector, over a folder or over a catalog service. */
 public final class IcebergFactory implements ConnectorFactory {
@@ -79,8 +82,9 @@ public final class IcebergFactory implements ConnectorFactory {
             settings.put("fs.s3.enabled", "true");
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
-            return IcebergConnectorFactory.createConnector(
+            Connector connector = IcebergConnectorFactory.createConnector(
                     catalog, settings, context, Modules.EMPTY_MODULE, Optional.empty());
+            return Overlay.of(Connector.class, connector, new OverService(connector));
         }
         var folder = new LakeFolder(properties);
         settings.put("iceberg.unique-table-location", "false");
@@ -124,6 +128,23 @@ public final class IcebergFactory implements ConnectorFactory {
         });
     }
 
+    private record OverService(Connector base) implements Connector {
+        @Override
+        public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
+            return base.beginTransaction(level, readOnly, autoCommit);
+        }
+
+        @Override
+        public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
+            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.empty());
+        }
+
+        @Override
+        public void shutdown() {
+            base.shutdown();
+        }
+    }
+
     private record OverFolder(Connector base, LakeFolder folder, Map<ConnectorTransactionHandle, FolderChanges> open)
             implements Connector {
         @Override
@@ -154,7 +175,7 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
-            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider());
+            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.of(folder));
         }
 
         @Override
@@ -178,7 +199,8 @@ public final class IcebergFactory implements ConnectorFactory {
         }
     }
 
-    private record ValueChecking(ConnectorPageSourceProvider base) implements ConnectorPageSourceProvider {
+    /** @param folder empty with a catalog service, whose files only the connector can open */
+    private record ValueChecking(ConnectorPageSourceProvider base, Optional<LakeFolder> folder) implements ConnectorPageSourceProvider {
         @Override
         public ConnectorPageSource createPageSource(
                 ConnectorTransactionHandle transaction,
@@ -189,6 +211,9 @@ public final class IcebergFactory implements ConnectorFactory {
                 List<ColumnHandle> columns,
                 DynamicFilter filter,
                 MemoryContext memory) {
+            if (folder.isPresent() && split instanceof IcebergSplit file) {
+                compareChecksums(folder.get(), file, columns);
+            }
             ConnectorPageSource source =
                     base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             if (!(split instanceof IcebergSplit file)) {
@@ -206,6 +231,22 @@ public final class IcebergFactory implements ConnectorFactory {
         @Override
         public long getMemoryUsage() {
             return base.getMemoryUsage();
+        }
+
+        /** A column may have been renamed since the file was written, so one without a number is checked in any case. */
+        private static void compareChecksums(LakeFolder folder, IcebergSplit part, List<ColumnHandle> columns) {
+            Set<Integer> read = columns.stream()
+                    .map(column -> ((IcebergColumnHandle) column).getBaseColumnIdentity().getId())
+                    .collect(Collectors.toSet());
+            if (!read.isEmpty()
+                    && part.fileFormat() == IcebergFileFormat.PARQUET
+                    && part.parquetFileDecryptionData().isEmpty()) {
+                Footers.with(folder, Location.of(part.path()), part.fileSize(), file -> {
+                    file.compareChecksums(
+                            (_, id) -> id.isEmpty() || read.contains(id.getAsInt()), part.start(), part.start() + part.length());
+                    return null;
+                });
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ import io.trino.spi.TrinoException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -52,6 +53,9 @@ record TableFolder(LakeFolder catalog, Location location) {
             "metadata/\\.?(" + VERSION + "|version-hint\\.text)(\\.crc)?",
             "metadata/\\." + UUID));
 
+    /** The path of a version of another table, whose folder is the group. */
+    private static final Pattern NESTED_VERSION = Pattern.compile("(.+/)metadata/" + VERSION);
+
     /** The properties, present and former, that say where a table's new data files go. */
     private static final List<String> DATA_PATHS =
             List.of("write.data.path", "write.object-storage.path", "write.folder-storage.path");
@@ -64,6 +68,10 @@ record TableFolder(LakeFolder catalog, Location location) {
 
     Location metadata() {
         return location.appendPath("metadata");
+    }
+
+    ChangeMarkers markers() {
+        return new ChangeMarkers(catalog, metadata());
     }
 
     boolean holdsTable() {
@@ -111,6 +119,7 @@ record TableFolder(LakeFolder catalog, Location location) {
     /** A table may replace another, but never moves in among other files. */
     void checkCanBeCreated() {
         if (writableVersions().isEmpty() && catalog.anyFile(location, (_, _) -> true)) {
+            markers().checkNone();
             // The engine would take the code ALREADY_EXISTS for a success, after OR REPLACE or IF NOT EXISTS.
             throw new TrinoException(
                     NOT_SUPPORTED,
@@ -165,30 +174,14 @@ record TableFolder(LakeFolder catalog, Location location) {
 
     /** The files here that a search for orphans may delete, if no version names them. */
     List<FileEntry> filesOfIcebergWriters() {
-        List<FileEntry> files = new ArrayList<>();
-        catalog.walk(location, (path, entry) -> {
-            if (WRITTEN_BY_ICEBERG.matcher(path).matches()) {
-                files.add(entry);
-            }
-        });
-        return files;
+        return ownFiles(Set.of());
     }
 
     /** Deletes the files in this folder that the table names, and those that its failed writes left. All others stay. */
     void drop() {
-        // Whatever could refuse the statement is done before the first deletion.
-        List<Location> versions = writableVersions();
-        filesOfIcebergWriters();
-        Set<String> named = versions.isEmpty() ? Set.of() : pathsNamedBy(versions.getLast());
+        markers().duringDrop(this::deleteFiles);
         catalog.reach(() -> {
-            // The oldest version goes first, so that the table is never seen at an earlier one. A writer may add one
-            // meanwhile.
-            for (List<Location> rest = versions; !rest.isEmpty(); rest = writableVersions()) {
-                for (Location version : rest) {
-                    catalog.files().deleteFile(version);
-                }
-            }
-            deleteRemains(named);
+            catalog.deleteEmptyFolders(location);
             return null;
         });
     }
@@ -206,18 +199,43 @@ record TableFolder(LakeFolder catalog, Location location) {
         }
     }
 
-    private void deleteRemains(Set<String> named) throws IOException {
-        List<Location> files = new ArrayList<>();
+    private void deleteFiles() {
+        // Whatever could refuse the statement is done before the first deletion.
+        List<Location> versions = writableVersions();
+        filesOfIcebergWriters();
+        Set<String> named = versions.isEmpty() ? Set.of() : pathsNamedBy(versions.getLast());
+        catalog.reach(() -> {
+            // The oldest version goes first, so that the table is never seen at an earlier one. A writer may add one
+            // meanwhile.
+            for (List<Location> rest = versions; !rest.isEmpty(); rest = writableVersions()) {
+                for (Location version : rest) {
+                    catalog.files().deleteFile(version);
+                }
+            }
+            // A version that has come since is withdrawn by its writer, or is that of another program's new table.
+            List<Location> files =
+                    ownFiles(named).stream().map(FileEntry::location).toList();
+            if (files.stream().noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
+                catalog.files().deleteFiles(files);
+            }
+            return null;
+        });
+    }
+
+    /** The files with the given paths, and those with the names of Iceberg's writers that are not in another table's folder. */
+    private List<FileEntry> ownFiles(Set<String> named) {
+        Map<String, FileEntry> files = new TreeMap<>();
+        Set<String> otherTables = new HashSet<>();
         catalog.walk(location, (path, entry) -> {
-            if (named.contains(path) || WRITTEN_BY_ICEBERG.matcher(path).matches()) {
-                files.add(entry.location());
+            Matcher version = NESTED_VERSION.matcher(path);
+            if (version.matches()) {
+                otherTables.add(version.group(1));
+            } else if (named.contains(path) || WRITTEN_BY_ICEBERG.matcher(path).matches()) {
+                files.put(path, entry);
             }
         });
-        // A version can only be that of a new table, which was made once the folder was empty.
-        if (files.stream().noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
-            catalog.files().deleteFiles(files);
-            catalog.deleteEmptyFolders(location);
-        }
+        files.keySet().removeIf(path -> !named.contains(path) && otherTables.stream().anyMatch(path::startsWith));
+        return List.copyOf(files.values());
     }
 
     /** Asks Iceberg which files it would delete with a table. A damaged table can still be dropped. */

@@ -3,6 +3,7 @@ package dev.weft.sql.lake.parquet;
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
 import dev.weft.sql.lake.folder.CheckedValues;
+import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.Location;
 import io.trino.metastore.HiveType;
@@ -59,7 +60,7 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         Set<String> names =
                 read.stream().map(HiveColumnHandle::getBaseColumnName).collect(Collectors.toSet());
         Location location = Location.of(part.getPath());
-        ParquetMetastore.withFooter(folder, location, part.getEstimatedFileSize(), file -> {
+        Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
             ParquetMetastore.hiveTypes(location, file.columns(types::containsKey))
                     .forEach((name, type) -> {
                         if (!type.equals(types.get(name))) {
@@ -67,7 +68,7 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                                     .formatted(name, type, location.fileName(), types.get(name)));
                         }
                     });
-            file.compareChecksums(names::contains, part.getStart(), part.getStart() + part.getLength());
+            file.compareChecksums((name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
             return null;
         });
     }

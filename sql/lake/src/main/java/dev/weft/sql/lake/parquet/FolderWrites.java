@@ -123,8 +123,7 @@ final class FolderWrites implements ConnectorMetadata {
         // Without any file, an empty table would have no columns.
         Collection<Slice> written = fragments.isEmpty() ? new FolderSink(folder, target).finishEmpty() : fragments;
         List<String> files = written.stream().map(Slice::toStringUtf8).sorted().toList();
-        Set<String> present = new HashSet<>();
-        folder.walk(table, (path, _) -> present.add(path));
+        Set<String> present = pathsIn(table);
         if (!present.containsAll(files)) {
             throw refusal("Files that other nodes wrote to " + table
                     + " cannot be seen here; do all nodes share that folder? Nothing was changed");
@@ -144,10 +143,35 @@ final class FolderWrites implements ConnectorMetadata {
                             + " was interrupted. The table may or may not exist, so look before repeating the statement",
                     null);
         }
+        confirm(table, files);
         // Other programs know nothing of the manifest, and would read what failed attempts left.
         files.forEach(present::remove);
         delete(table, path -> present.contains(path) && TableFiles.isWrittenFor(table, path));
         return Optional.empty();
+    }
+
+    /** Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. */
+    private void confirm(Location table, List<String> files) {
+        try {
+            if (pathsIn(table).containsAll(files)) {
+                return;
+            }
+            if (TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)))) {
+                folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
+            }
+        } catch (IOException | TrinoException e) {
+            Logger.get(FolderWrites.class).warn("Cannot confirm the commit to %s: %s", table, e.getMessage());
+        }
+        throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                "The files in " + table + " could not be found after the commit; was a table of that name dropped?"
+                        + " The table may or may not exist, so look before repeating the statement",
+                null);
+    }
+
+    private Set<String> pathsIn(Location table) {
+        Set<String> paths = new HashSet<>();
+        folder.walk(table, (path, _) -> paths.add(path));
+        return paths;
     }
 
     @Override
@@ -179,14 +203,19 @@ final class FolderWrites implements ConnectorMetadata {
                 .map(manifest -> Set.copyOf(manifest.files()))
                 .orElse(Set.of());
         List<Location> files = new ArrayList<>();
+        List<Location> leftovers = new ArrayList<>();
         folder.walk(table, (path, _) -> {
-            if (listed.contains(path) || !listed.isEmpty() && TableFiles.isWrittenFor(table, path)) {
+            if (listed.contains(path)) {
                 files.add(table.appendPath(path));
+            } else if (!listed.isEmpty() && TableFiles.isWrittenFor(table, path)) {
+                leftovers.add(table.appendPath(path));
             } else if (!path.equals(TableFiles.MANIFEST)) {
                 throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
         });
         folder.reach(() -> {
+            // These may be of a write that is under way, which can commit as soon as the manifest is gone.
+            folder.files().deleteFiles(leftovers);
             folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
             folder.files().deleteFiles(files);
             folder.deleteEmptyFolders(table);

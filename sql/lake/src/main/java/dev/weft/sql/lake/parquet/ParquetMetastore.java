@@ -6,10 +6,10 @@ import static io.trino.metastore.Partitions.HIVE_DEFAULT_DYNAMIC_PARTITION;
 import com.google.common.collect.Maps;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.lake.folder.FolderMetastore;
+import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
-import io.trino.filesystem.TrinoInput;
 import io.trino.metastore.Column;
 import io.trino.metastore.HiveType;
 import io.trino.metastore.Partition;
@@ -19,7 +19,6 @@ import io.trino.metastore.type.StructTypeInfo;
 import io.trino.metastore.type.TypeInfo;
 import io.trino.metastore.type.TypeInfoFactory;
 import io.trino.metastore.type.TypeInfoUtils;
-import io.trino.parquet.ParquetCorruptionException;
 import io.trino.plugin.hive.util.HiveTypeTranslator;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.predicate.TupleDomain;
@@ -31,7 +30,6 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarcharType;
-import java.io.IOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -54,11 +52,6 @@ final class ParquetMetastore extends FolderMetastore {
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
-
-    /** Some work with a file whose footer has been read. */
-    interface FooterWork<T> {
-        T run(ForeignParquet file) throws IOException;
-    }
 
     private final Listings listings;
 
@@ -169,7 +162,7 @@ final class ParquetMetastore extends FolderMetastore {
         Map<String, HiveType> columns = new LinkedHashMap<>();
         for (long index = footers - 1; index >= 0; index--) {
             FileEntry file = files.get((int) (index * (files.size() - 1) / Math.max(1, footers - 1)));
-            hiveTypes(file.location(), withFooter(folder, file.location(), file.length(), ForeignParquet::columns))
+            hiveTypes(file.location(), Footers.with(folder, file.location(), file.length(), ForeignParquet::columns))
                     .forEach((name, type) -> {
                         HiveType known = columns.putIfAbsent(name, type);
                         if (known != null && !known.equals(type)) {
@@ -179,18 +172,6 @@ final class ParquetMetastore extends FolderMetastore {
                     });
         }
         return columns;
-    }
-
-    static <T> T withFooter(LakeFolder folder, Location file, long length, FooterWork<T> work) {
-        return folder.reach(() -> {
-            try (TrinoInput input = folder.files().newInputFile(file, length).newInput()) {
-                ForeignParquet.Bytes bytes =
-                        (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
-                return work.run(new ForeignParquet(file.fileName(), length, bytes));
-            } catch (IllegalArgumentException | ParquetCorruptionException e) {
-                throw refusal(file.path() + " cannot be read as Parquet: " + e.getMessage());
-            }
-        });
     }
 
     static Map<String, HiveType> hiveTypes(Location file, List<ColumnMetadata> columns) {

@@ -3,6 +3,7 @@ package dev.weft.sql.lake.folder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.knownbugs.KnownBug;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoInputStream;
 import java.io.IOException;
@@ -77,6 +78,18 @@ final class LakeFolderTest {
         Files.delete(dir.resolve("lake"));
         Files.createSymbolicLink(dir.resolve("lake"), dir);
         assertThatThrownBy(() -> lake.read(at("secret"))).hasMessageContaining("attach it again");
+    }
+
+    @Test
+    @KnownBug(value = "swapped-link-gets-an-empty-folder", failsWith = "a folder outside the catalog")
+    void aLinkThatIsSwappedInDuringAWriteGetsNoFolder() throws IOException {
+        Path outside = Files.createDirectory(dir.resolve("outside"));
+        try (var table = new SharedFileSystem(dir.resolve("lake")).open(dir.resolve("lake/t"), true)) {
+            Files.move(table.path(), dir.resolve("lake/moved"));
+            Files.createSymbolicLink(table.path(), outside);
+            table.ensureFolder(Path.of("data"));
+        }
+        assertThat(outside).as("a folder outside the catalog").isEmptyDirectory();
     }
 
     @Test

@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
@@ -84,12 +86,18 @@ public final class ForeignParquet {
         return columns;
     }
 
-    /** Compares the checksums of some columns' pages, if they have any, in the row groups that begin within a range of bytes. */
-    public void compareChecksums(Predicate<String> columns, long start, long end) throws IOException {
+    /**
+     * Compares the checksums of some columns' pages, if they have any, in the row groups that begin within a range of bytes.
+     *
+     * @param columns is given each column's name in lower case, and the number by which Iceberg knows it
+     */
+    public void compareChecksums(BiPredicate<String, OptionalInt> columns, long start, long end) throws IOException {
         for (BlockMetadata group : footer.getBlocks(start, end - start)) {
             for (ColumnChunkMetadata chunk : group.columns()) {
                 String[] path = chunk.getPath().toArray();
-                if (columns.test(path[0].toLowerCase(Locale.ROOT))) {
+                var id = schema.getType(path[0]).getId();
+                if (columns.test(
+                        path[0].toLowerCase(Locale.ROOT), id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()))) {
                     ChunkInspection.compareChecksums(inspection, chunk, schema.getColumnDescription(path));
                 }
             }

@@ -1,0 +1,32 @@
+package dev.weft.sql.lake.folder;
+
+import dev.weft.sql.io.load.parquet.ForeignParquet;
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoInput;
+import io.trino.parquet.ParquetCorruptionException;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+
+/** Opens a catalog's Parquet files for Weft's own checks. */
+public final class Footers {
+    /** Some work with a file whose footer has been read. */
+    public interface Work<T> {
+        T run(ForeignParquet file) throws IOException;
+    }
+
+    private Footers() {}
+
+    public static <T> T with(LakeFolder folder, Location file, long length, Work<T> work) {
+        return folder.reach(() -> {
+            try (TrinoInput input = folder.files().newInputFile(file, length).newInput()) {
+                ForeignParquet.Bytes bytes =
+                        (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
+                return work.run(new ForeignParquet(file.fileName(), length, bytes));
+            } catch (IllegalArgumentException | ParquetCorruptionException e) {
+                throw new TrinoException(
+                        StandardErrorCode.NOT_SUPPORTED, file.path() + " cannot be read as Parquet: " + e.getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.sql.lake.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weft.sql.lake.folder.LakeFolder;
+import io.airlift.log.Logger;
+import io.trino.filesystem.Location;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a commit or a drop from striking the next table in the same folder. A folder offers no lock, and a gateway can be paused
+ * between any check and its next step. So each such change has an empty file in the folder from before its first check until after
+ * its last step, and no table is made while one of those is there.
+ */
+record ChangeMarkers(LakeFolder catalog, Location folder) {
+    private static final String PREFIX = ".changing-";
+
+    /** @param table the UUID of the table that is changed */
+    void duringCommit(String table, Runnable commit) {
+        during(prefixOfCommits(table), commit);
+    }
+
+    void duringDrop(Runnable drop) {
+        during(PREFIX + "drop-", drop);
+    }
+
+    void checkNone() {
+        checkAll(_ -> false);
+    }
+
+    void checkOnlyCommitsTo(String table) {
+        checkAll(name -> name.startsWith(prefixOfCommits(table)));
+    }
+
+    private void checkAll(Predicate<String> harmless) {
+        catalog.walk(folder, (name, file) -> {
+            if (name.startsWith(PREFIX) && !harmless.test(name)) {
+                throw new TrinoException(
+                        StandardErrorCode.TRANSACTION_CONFLICT,
+                        "A dropped table of this name is still being changed. Try again; if the gateway that changed it"
+                                + " has died, first delete " + file.location());
+            }
+        });
+    }
+
+    /** The UUID comes from a file that anyone may have written, so it does not go into a path as it is. */
+    private static String prefixOfCommits(String table) {
+        return PREFIX + UUID.nameUUIDFromBytes(String.valueOf(table).getBytes(UTF_8)) + "-";
+    }
+
+    private void during(String prefix, Runnable change) {
+        Location marker = folder.appendPath(prefix + UUID.randomUUID());
+        try {
+            catalog.reach(() -> {
+                catalog.files().newOutputFile(marker).create().close();
+                return null;
+            });
+            change.run();
+        } finally {
+            remove(marker);
+        }
+    }
+
+    /** A statement that is cancelled has its thread interrupted, which must not leave the marker behind. */
+    private void remove(Location marker) {
+        boolean interrupted = Thread.interrupted();
+        try {
+            catalog.files().deleteFile(marker);
+        } catch (IOException | RuntimeException e) {
+            Logger.get(ChangeMarkers.class).warn("Cannot delete %s: %s", marker, e.getMessage());
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.weft.acceptance.lake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.weft.harness.PortRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** As much of Iceberg's REST catalog as it takes to read one table on S3, which is called {@code main.t}. */
+final class OneTableService implements AutoCloseable {
+    private final PortRange ports = PortRange.claim(1);
+    private final Map<String, String> answers;
+    private final HttpServer server;
+
+    /** @param version the file of the table's current version, below the bucket {@code lake} */
+    OneTableService(Path version) throws IOException {
+        String location = version.toString().replaceFirst(".*/buckets/", "s3://");
+        answers = Map.of(
+                "/v1/config",
+                "{\"defaults\": {}, \"overrides\": {}}",
+                "/v1/namespaces/main",
+                "{\"namespace\": [\"main\"]}",
+                "/v1/namespaces/main/tables/t",
+                "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version)));
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 0);
+        server.createContext("/", this::answer);
+        server.start();
+    }
+
+    /** The statement that attaches this service, with further properties. */
+    String attachment(String catalog, String more) {
+        return """
+                CREATE CATALOG %s USING iceberg WITH (
+                    "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = 'http://127.0.0.1:%d'%s)
+                """.formatted(catalog, ports.first(), more);
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            String known = path.equals("/v1/namespaces") ? "{\"namespaces\": [[\"main\"]]}" : answers.get(path);
+            byte[] body = (known == null ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}" : known)
+                    .getBytes(UTF_8);
+            exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        ports.close();
+    }
+}
