@@ -13,3 +13,5 @@
 **Fix.** All four kinds of JSON white space are trimmed, which also mends `null` and an empty array.
 
 **Cost.** None.
+
+**Second look.** Arrays with a carriage return and a tab, with an empty element, and an object in place of an array were loaded by hand. None gave a changed value.

@@ -13,3 +13,5 @@
 **Fix.** `SharedFileSystem` replaces it. It syncs a file when that is closed, every folder on the way to it, and a folder after a deletion. The test counts the syncs that the JVM records; the reproduction stops a real file system.
 
 **Cost.** One sync for each file and for each folder above it. The effect on speed was not measured.
+
+**Second look.** Every way in which `SharedFileSystem` writes or deletes was read, and each syncs before it returns.

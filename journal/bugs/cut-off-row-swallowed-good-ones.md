@@ -13,3 +13,5 @@
 **Fix.** The allowance counts every line that is set aside, and the report gives the lines. A quote that is closed lines later by one with text after it fails the load, since the lines that follow could be the inside of a field. In JSON Lines, an object that is followed by `,`, `]` or `}` is part of another, and is set aside. A second load no longer replaces the file of bad rows, but keeps it under a numbered name.
 
 **Cost.** A bad record of several lines uses more of the allowance, and a file with such a quote must be mended.
+
+**Second look.** A row that was cut off inside its quotes, with a quoted field three lines later, was loaded by hand with an allowance of 1. The load failed whole.

@@ -10,6 +10,8 @@
 
 **Cause.** Neither the pages' checksums nor the values were checked.
 
-**Fix.** `ChunkInspection` compares the checksums, and `ValueChecks` looks at texts, decimals and times at any depth. A folder of Parquet gets both checks for the columns that a statement reads. An Iceberg table in a folder gets the check of values only, whose test was not run without the fix; a table of a catalog service gets neither.
+**Fix.** `ChunkInspection` compares the checksums, and `ValueChecks` looks at texts, decimals and times at any depth. A folder of Parquet gets both checks for the columns that a statement reads. The test of an Iceberg table's values was not run without the fix.
 
 **Cost.** Pages with checksums are read twice. An attached table's columns are all decoded for each page, even if a filter then drops its rows. The effect on speed was not measured.
+
+**Second look.** A flipped bit was tried in an Iceberg table, and [got through](iceberg-pages-were-read-unchecked.md). That is fixed.

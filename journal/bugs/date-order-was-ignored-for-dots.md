@@ -13,3 +13,5 @@
 **Fix.** Under `mdy`, dots have the month first. A date such as 03.14.2026 shows that order to a new table.
 
 **Cost.** In a file whose other dates have the month first, a column with 13.04.2026 stays text.
+
+**Second look.** Loaded by hand under `mdy`, 03.04.2026 became 4 March.

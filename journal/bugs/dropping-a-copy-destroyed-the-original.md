@@ -13,3 +13,5 @@
 **Fix.** `TableFolder` holds all that is written or deleted for a table against the folder in which the table was found. Each change checks first that the metadata names this folder, and the commit checks it again. `DROP TABLE` is Weft's own now, and deletes only within that folder, so a copy can still be dropped. The test tries every change and table procedure on a copy, on a folder and on S3.
 
 **Cost.** A copied or moved table cannot be changed, and neither can one whose properties send its data elsewhere than to its own folder `data`. Each change reads the current version once more.
+
+**Second look.** Every deletion in the connector's sources was held against `TableFolder`, by reading. None reaches beyond the table's folder, except through [a catalog service](catalog-service-deletes-foreign-files.md).

@@ -13,3 +13,5 @@
 **Fix.** Iceberg's first version is published without that description, so such names work. A folder of Parquet refuses them before writing, and when it describes another program's files. A new table with `$` in its name and a Parquet column that begins with `$` could be written but not read, and are refused too.
 
 **Cost.** None.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `CheckedReads` compares each file's footer with the table's types before Hive reads it. Tried: a wider decimal, an unsigned integer, and a row with another field.
 
 **Cost.** The footer is read once more for each split. A file outside the sample is now refused even where its type could have been widened, as one inside the sample always was.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

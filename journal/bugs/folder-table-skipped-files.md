@@ -13,3 +13,5 @@
 **Fix.** A link is an error, and so is a listed or `.parquet` file without bytes. Weft's file names now carry a mark of the folder that they were written for, and only unlisted files with this folder's own mark count as leftovers. A file from another table is read. Where the two cannot be told apart, the error names the file. A file that is moved out of its folder and back into a later table of the same place still counts as a leftover.
 
 **Cost.** Format: the names of new data files have 17 more characters; the manifest is unchanged. A leftover of an earlier release has no mark, so its folder gives an error until that file is deleted.
+
+**Second look.** The rules for leftovers were read, and a file was put back into a later table of its folder. [It is still passed over](returned-parquet-file-is-taken-for-a-leftover.md).

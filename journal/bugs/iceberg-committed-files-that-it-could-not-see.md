@@ -13,3 +13,5 @@
 **Fix.** Before a version is published, the gateway looks up every data file and delete file that its new snapshots add, and compares the length. That is in the commit itself, so it covers every statement. A gateway that lacks the mount and writes a new table all by itself still cannot notice.
 
 **Cost.** One look-up for each new file, 16 at once, and one reading of the new manifests.
+
+**Second look.** By reading, the refusal is the user's error, so the client's advice does not turn it into an unknown outcome. The check now also covers the list of manifests.

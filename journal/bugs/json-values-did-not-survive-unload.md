@@ -13,3 +13,5 @@
 **Fix.** It is written as JSON, at any depth. The value `null` is refused where it would be read back as NULL. Without the fixes the round trip fails earlier, at a type that could not be loaded at all.
 
 **Cost.** Format: JSON Lines, and nested values in CSV, hold such a value itself in place of a string.
+
+**Second look.** An empty JSON string and `[null]` in a map went through CSV and JSON Lines by hand, and came back. The refusal of `null` changes no value, and Parquet takes it.

@@ -13,3 +13,5 @@
 **Fix.** The readers add it themselves, through `FieldParser`, and only to rows that lack the column. Escapes that are not UTF-8 are refused.
 
 **Cost.** None beyond the protocol of the load's table functions.
+
+**Second look.** By hand, `p=1.5` was refused for an integer, and an escaped letter came back whole.

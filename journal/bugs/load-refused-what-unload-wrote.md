@@ -13,3 +13,5 @@
 **Fix.** `FieldParser` reads them all, also picoseconds and years before 0 and after 9999, and Parquet's texts are parsed for the types that it lacks. A zero byte is quoted in CSV, and only one outside quotes marks a file as binary. The test takes random values of 28 types, alone and in an array, a map and a row, through each format. What cannot be written so that it comes back is refused by `weft unload`: a map with arrays, maps or rows for keys, and a row with two fields of one name.
 
 **Cost.** Those two refusals. A map's binary keys are hexadecimal in text files, like other binary values.
+
+**Second look.** Empty and blank texts, rows of NULL and odd keys came back by hand. [A row that equals the header](unloaded-row-looked-like-a-header.md) did not, and is refused now.

@@ -13,3 +13,5 @@
 **Fix.** The location and the folders above it are checked too, by their names only, when the catalog is attached and whenever a table is described. A folder that the node may not list is passed over.
 
 **Cost.** On S3, three more listings for each level of the location's path, for each table in a statement.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

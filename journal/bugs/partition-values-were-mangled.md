@@ -13,3 +13,5 @@
 **Fix.** `TableListing` decodes names and values with `FolderNames`, as `weft load` does, gives Hive a name in its own spelling, and keeps the real path beside it. Escapes that are not UTF-8 are refused, and so is the value `\N`, which Hive would show as NULL. A partition such as `day=2026-02-30` makes its column text, and no longer makes the table unreadable.
 
 **Cost.** Those two kinds of folder must be renamed.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `Listings` lists a table once for a transaction, and planning, partitions and the scan all use that list. A restart after a worker's death stays in the transaction, and so uses it too. A file that is gone by then is an error. The test keeps a transaction open across the drop.
 
 **Cost.** The gateway holds the list until the transaction ends.
+
+**Second look.** `Listings` was read for a way to a second listing within one statement, and none was found. A manifest that changes during the listing gives an error or no table.

@@ -13,3 +13,5 @@
 **Fix.** Statements about schemas are not among the safe operations, so they are refused first. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
 
 **Cost.** None.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `SafeOperations` stands in front of both connectors and lets through only the calls that read, and a list of changes. `FolderChanges` has that list for Iceberg, and the list of procedures. Besides, the file system that the connector gets can neither rename nor delete a folder. The test sends 34 statements and procedures that are not offered to both kinds of catalog, on a folder and on S3, and compares all files after each. A catalog that is attached through a catalog service keeps all of Trino's operations, since the service supports them.
 
 **Cost.** A statement that a later Trino adds is refused until it is put on the list.
+
+**Second look.** The list was read, and its test run again. It holds in a folder; [a catalog service has none](catalog-service-deletes-foreign-files.md).

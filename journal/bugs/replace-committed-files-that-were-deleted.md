@@ -10,6 +10,8 @@
 
 **Cause.** The connector never looks again at a table that it replaces.
 
-**Fix.** The commit checks that the version before its own is still there and of the same table, and that all its new files are. A first version also needs a folder without any version. The test also covers a new table whose folder is deleted meanwhile. By reading, a first version can still lose its files if another table of that name was created and dropped during its write, and it commits between that drop's last listing and its deletions.
+**Fix.** The commit checks that the version before its own is still there and of the same table, and that all its new files are. A first version also needs a folder without any version. The test also covers a new table whose folder is deleted meanwhile.
 
 **Cost.** None beyond those checks.
+
+**Second look.** A creation was held at its commit while a rival was dropped, and [lost its files](drop-deleted-the-files-of-a-new-table.md), also in a folder of Parquet. That is fixed.

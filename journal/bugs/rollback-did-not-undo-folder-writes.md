@@ -13,3 +13,5 @@
 **Fix.** The connector is set to take writes only outside a transaction, as Weft's tables and Iceberg do. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
 
 **Cost.** A client with auto-commit off gets an error for such a write.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** A folder offers only the procedures in `FolderChanges`, which stay within one table. A folder of Parquet offers none. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
 
 **Cost.** `register_table`, `unregister_table`, `add_files` and `add_files_from_table` are unknown in a folder. None of them could work there.
+
+**Second look.** Read against its cousins, and its test was run again; nothing was found.

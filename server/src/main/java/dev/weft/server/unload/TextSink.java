@@ -51,18 +51,28 @@ final class TextSink implements RowSink {
 
     @Override
     public void write(List<?> row) throws IOException {
-        out.write(
-                csv
-                        ? OutputFormat.csvLine(IntStream.range(0, types.size())
-                                .mapToObj(column -> csvText(types.get(column), row.get(column)))
-                                .toList())
-                        : Json.write(fields(names, types, row)));
+        out.write(csv ? csvLine(row) : Json.write(fields(names, types, row)));
         out.write('\n');
     }
 
     @Override
     public void finish() throws IOException {
         out.close();
+    }
+
+    private String csvLine(List<?> row) {
+        List<Object> fields = IntStream.range(0, types.size())
+                .mapToObj(column -> csvText(types.get(column), row.get(column)))
+                .toList();
+        if (names.size() > 1
+                && IntStream.range(0, names.size())
+                        .allMatch(column -> fields.get(column) != null
+                                && fields.get(column).toString().strip().equalsIgnoreCase(names.get(column)))) {
+            throw new CommandException(
+                    "a row holds the names of its columns, and would be read back as a second header;"
+                            + " unload to JSON Lines or Parquet, or rename a column in a --query");
+        }
+        return OutputFormat.csvLine(fields);
     }
 
     private static Object csvText(Type type, Object result) {

@@ -103,6 +103,8 @@ final class UnloadTest {
         assertThat(unload("--query=SELECT MAP(ARRAY[ARRAY['a, b']], ARRAY[1]) m", "keys.csv")
                         .messages())
                 .contains("map_entries");
+        assertThat(unload("--query=SELECT 'a' a, 'B' b", "header.csv").messages())
+                .contains("a second header");
     }
 
     @Test

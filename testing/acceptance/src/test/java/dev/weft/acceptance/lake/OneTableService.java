@@ -45,7 +45,9 @@ final class OneTableService implements AutoCloseable {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
             String known = path.equals("/v1/namespaces") ? "{\"namespaces\": [[\"main\"]]}" : answers.get(path);
-            byte[] body = (known == null ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}" : known)
+            byte[] body = (known == null
+                            ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}"
+                            : known)
                     .getBytes(UTF_8);
             exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
             exchange.getResponseBody().write(body);

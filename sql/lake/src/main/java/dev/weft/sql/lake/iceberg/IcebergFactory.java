@@ -136,7 +136,8 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
-            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.empty());
+            return () ->
+                    new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.empty());
         }
 
         @Override
@@ -175,7 +176,8 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
-            return () -> new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.of(folder));
+            return () -> new ValueChecking(
+                    base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.of(folder));
         }
 
         @Override
@@ -200,7 +202,8 @@ public final class IcebergFactory implements ConnectorFactory {
     }
 
     /** @param folder empty with a catalog service, whose files only the connector can open */
-    private record ValueChecking(ConnectorPageSourceProvider base, Optional<LakeFolder> folder) implements ConnectorPageSourceProvider {
+    private record ValueChecking(ConnectorPageSourceProvider base, Optional<LakeFolder> folder)
+            implements ConnectorPageSourceProvider {
         @Override
         public ConnectorPageSource createPageSource(
                 ConnectorTransactionHandle transaction,
@@ -236,14 +239,18 @@ public final class IcebergFactory implements ConnectorFactory {
         /** A column may have been renamed since the file was written, so one without a number is checked in any case. */
         private static void compareChecksums(LakeFolder folder, IcebergSplit part, List<ColumnHandle> columns) {
             Set<Integer> read = columns.stream()
-                    .map(column -> ((IcebergColumnHandle) column).getBaseColumnIdentity().getId())
+                    .map(column -> ((IcebergColumnHandle) column)
+                            .getBaseColumnIdentity()
+                            .getId())
                     .collect(Collectors.toSet());
             if (!read.isEmpty()
                     && part.fileFormat() == IcebergFileFormat.PARQUET
                     && part.parquetFileDecryptionData().isEmpty()) {
                 Footers.with(folder, Location.of(part.path()), part.fileSize(), file -> {
                     file.compareChecksums(
-                            (_, id) -> id.isEmpty() || read.contains(id.getAsInt()), part.start(), part.start() + part.length());
+                            (_, id) -> id.isEmpty() || read.contains(id.getAsInt()),
+                            part.start(),
+                            part.start() + part.length());
                     return null;
                 });
             }

@@ -215,7 +215,8 @@ record TableFolder(LakeFolder catalog, Location location) {
             // A version that has come since is withdrawn by its writer, or is that of another program's new table.
             List<Location> files =
                     ownFiles(named).stream().map(FileEntry::location).toList();
-            if (files.stream().noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
+            if (files.stream()
+                    .noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
                 catalog.files().deleteFiles(files);
             }
             return null;
@@ -234,7 +235,8 @@ record TableFolder(LakeFolder catalog, Location location) {
                 files.put(path, entry);
             }
         });
-        files.keySet().removeIf(path -> !named.contains(path) && otherTables.stream().anyMatch(path::startsWith));
+        files.keySet()
+                .removeIf(path -> !named.contains(path) && otherTables.stream().anyMatch(path::startsWith));
         return List.copyOf(files.values());
     }
 

@@ -68,7 +68,8 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                                     .formatted(name, type, location.fileName(), types.get(name)));
                         }
                     });
-            file.compareChecksums((name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
+            file.compareChecksums(
+                    (name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
             return null;
         });
     }

@@ -97,7 +97,8 @@ public final class ForeignParquet {
                 String[] path = chunk.getPath().toArray();
                 var id = schema.getType(path[0]).getId();
                 if (columns.test(
-                        path[0].toLowerCase(Locale.ROOT), id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()))) {
+                        path[0].toLowerCase(Locale.ROOT),
+                        id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()))) {
                     ChunkInspection.compareChecksums(inspection, chunk, schema.getColumnDescription(path));
                 }
             }

@@ -1,0 +1,15 @@
+# CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aCreationIsNotConfirmedIfTheDropOfItsRivalDeletesItsFiles`
+
+**How it showed.** Two statements created one table, and the winner's was dropped while the other was about to commit. The other then succeeded, without its files. That held for Iceberg and for a folder of Parquet, whether the drop had ended or was still under way.
+
+**Cause.** A drop deletes the files that no version or manifest names, and a creation looked for its files only before it committed.
+
+**Fix.** A creation looks again after its commit, and withdraws the commit if a file is gone. That alone would miss deletions that come later still. So in a folder of Parquet a drop deletes such files before the manifest, while nobody else can commit. In Iceberg, where an `INSERT` could, a drop has a marker of `ChangeMarkers`, and no creation is confirmed while that is there.
+
+**Cost.** A new table's files are looked up twice. A creation that is withdrawn reports an unknown outcome. Dropping an Iceberg table needs room for one empty file.

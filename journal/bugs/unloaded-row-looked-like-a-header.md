@@ -1,0 +1,15 @@
+# weft unload wrote a row of CSV that weft load refused as a repeated header
+
+- **Area:** files
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `UnloadTest.whatCouldNotBeReadBackIsRefused`
+
+**How it showed.** The result of `SELECT 'a' a, 'b' b` was unloaded, and could not be loaded.
+
+**Cause.** A load takes such a row for a sign that files were joined, and CSV has no other spelling for it.
+
+**Fix.** `weft unload` refuses the row, and names the formats that can hold it. The bug was seen by hand; the test was not run without the fix.
+
+**Cost.** That refusal.
