@@ -22,11 +22,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -60,6 +63,7 @@ final class Replica implements AutoCloseable {
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration TURN_TIMEOUT = Duration.ofSeconds(3);
 
     /** How long closing may take while the disk is idle, before Ratis is taken to wait for something that never comes. */
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(20);
@@ -102,6 +106,9 @@ final class Replica implements AutoCloseable {
             .maximumSize(10_000)
             .<String, CompletableFuture<RaftClientReply>>build()
             .asMap();
+
+    /** Held while a leader's entries or image are written, until they are on the disk. */
+    private final Lock receiving = new ReentrantLock(true);
 
     private volatile RaftLog raftLog;
     private volatile Optional<String> doubt;
@@ -453,6 +460,31 @@ final class Replica implements AutoCloseable {
     }
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException, InterruptedException {
+        return request.getEntriesCount() == 0 ? appendNow(request) : inTurn(() -> appendNow(request));
+    }
+
+    private interface Receipt<R> {
+        R receive() throws IOException, InterruptedException;
+    }
+
+    /**
+     * Takes entries and images one message at a time. While Ratis is writing entries, it takes any others that begin at
+     * the same index for a resend, even another leader's, and acknowledges them without writing them. And it loads an
+     * image in the background, so that a second one which arrives meanwhile is deleted under it or never loaded.
+     */
+    private <R> R inTurn(Receipt<R> receipt) throws IOException, InterruptedException {
+        if (!receiving.tryLock(TURN_TIMEOUT.toNanos(), NANOSECONDS)) {
+            throw new IOException("This gateway is still writing what it was sent before");
+        }
+        try {
+            return receipt.receive();
+        } finally {
+            receiving.unlock();
+        }
+    }
+
+    private AppendEntriesReplyProto appendNow(AppendEntriesRequestProto request)
+            throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
                     .setServerReply(RatisTransport.refusal(request.getServerRequest()))
@@ -503,11 +535,12 @@ final class Replica implements AutoCloseable {
         return new ClusterException("This gateway sets its history aside");
     }
 
-    /**
-     * Ratis loads an installed image in the background, and a second image that arrives meanwhile is deleted under it or
-     * never loaded. So images are taken one at a time, and the last chunk is answered only after the load.
-     */
-    synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+    /** The last chunk of an image is answered only after the image has been loaded. */
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
+        return inTurn(() -> installNow(request));
+    }
+
+    private InstallSnapshotReplyProto installNow(InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
             return InstallSnapshotReplyProto.newBuilder()
@@ -516,12 +549,12 @@ final class Replica implements AutoCloseable {
                     .setTerm(term())
                     .build();
         }
-        // Ratis would keep a log that goes beyond the image, with the entries before the image that it contradicts.
         LogPosition image =
                 LogPosition.of(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
         if (isOfAnotherHistory(request.getLeaderTerm(), image, last())) {
             throw abandon();
         }
+        cutLogThatContradicts(image, request);
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
             stalls.progressed();
@@ -530,6 +563,38 @@ final class Replica implements AutoCloseable {
             }
         }
         return reply;
+    }
+
+    /**
+     * Ratis drops a log that ends before an image, but keeps one that goes beyond it, even if the two disagree. The
+     * entries beneath the image would then pass for committed ones. The image is committed, so another entry at its index
+     * never will be, and nor will any that follows that entry.
+     */
+    private void cutLogThatContradicts(LogPosition image, InstallSnapshotRequestProto request) throws IOException {
+        TermIndex ours = readLog(entries -> entries.getTermIndex(image.index()));
+        if (ours == null || ours.getTerm() == image.term()) {
+            return;
+        }
+        // Only a follower may cut its log, and a heartbeat makes us one unless the sender has been deposed.
+        server.appendEntries(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request.getServerRequest())
+                .setLeaderTerm(request.getLeaderTerm())
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build());
+        CompletableFuture<Long> cut;
+        synchronized (division) {
+            if (division.getInfo().getCurrentTerm() != request.getLeaderTerm() || commitIndex() >= image.index()) {
+                // Ratis will not take the image.
+                return;
+            }
+            cut = raftLog.truncate(image.index());
+        }
+        try {
+            cut.join();
+        } catch (CompletionException e) {
+            machine.writeFailed(e);
+            throw new IOException("The log could not be cut", e);
+        }
     }
 
     private boolean isDeposed(long leaderTerm) throws IOException {

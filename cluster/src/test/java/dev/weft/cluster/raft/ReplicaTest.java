@@ -1,0 +1,198 @@
+package dev.weft.cluster.raft;
+
+import static dev.weft.cluster.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.TestPorts;
+import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.SocketRpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One real follower, to which the test speaks as its leaders would. */
+final class ReplicaTest {
+    private final int basePort = TestPorts.reserve(3);
+    private final List<Address> gateways = IntStream.range(0, 3)
+            .mapToObj(number -> new Address("127.0.0.1", basePort + number))
+            .toList();
+    private final Address self = gateways.getFirst();
+    private final SocketRpc rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
+
+    @TempDir
+    Path root;
+
+    private CatalogFolder folder;
+    private Replica replica;
+
+    @BeforeEach
+    void start() throws IOException {
+        folder = new CatalogFolder(root.resolve("raft"));
+        FolderSurvey survey = folder.survey();
+        folder.mend(survey, 0);
+        replica = new Replica(folder, folder.openMark(survey, false), self, gateways, caller("ours"), _ -> {});
+        replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));
+    }
+
+    @AfterEach
+    void stop() {
+        replica.close();
+        rpc.close();
+    }
+
+    @Test
+    void anEntryThatArrivesWhileAnotherAtItsIndexIsBeingSyncedIsWrittenBeforeItIsAcknowledged() throws Exception {
+        replica.append(entries(1, LogPosition.NONE, 1));
+        LogPosition common = new LogPosition(1, 0);
+        FutureTask<AppendEntriesReplyProto> older = new FutureTask<>(() -> replica.append(entries(1, common, 1)));
+        FutureTask<AppendEntriesReplyProto> newer = new FutureTask<>(() -> appendWithResends(entries(2, common, 2)));
+        // Each sync of the log takes this lock.
+        synchronized (folder) {
+            Thread.ofPlatform().start(older);
+            await("the older entry", () -> replica.last().index() == 1);
+            Thread sender = Thread.ofPlatform().start(newer);
+            await("the newer entries to wait for the disk", () -> isWaiting(sender));
+        }
+        older.get();
+
+        assertThat(newer.get().getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(newer.get().getMatchIndex()).isEqualTo(2);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 2));
+    }
+
+    @Test
+    void entriesThatAnImageContradictsAreNotKeptBeneathIt() throws Exception {
+        replica.append(entries(1, LogPosition.NONE, 10));
+        LogPosition committed = new LogPosition(2, 5);
+        assertThat(replica.install(image(committed)).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(replica.append(entries(2, committed, 1)).getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 6));
+
+        // A start that finds the image damaged falls back on the log, and a leader sends its log to others.
+        replica.image().orElseThrow().delete();
+        assertThat(folder.survey().last())
+                .as("the history that the log holds by itself")
+                .isEqualTo(LogPosition.NONE);
+    }
+
+    @Test
+    void entriesThatFollowAnImageAreKept() throws Exception {
+        replica.append(entries(1, LogPosition.NONE, 10));
+        assertThat(replica.install(image(new LogPosition(1, 5))).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 9));
+    }
+
+    @Test
+    void aGatewayOfAnotherClusterIsNotFollowed() {
+        Address other = gateways.get(1);
+        rpc.listen(other.socket(other.raftPort()), Thread.ofPlatform().daemon().factory());
+        try (var _ = new RaftCatalog(root.resolve("other/raft"), other, gateways, () -> "ours", rpc, Runnable::run)) {
+            QuorumCaller stranger = caller("theirs");
+            for (var endpoint : List.of(
+                    RatisTransport.VOTE, RatisTransport.APPEND, RatisTransport.INSTALL, RatisTransport.TAKE_LEAD)) {
+                assertThatThrownBy(() -> stranger.call(other, endpoint, new byte[0], Duration.ofMinutes(1)))
+                        .hasMessageContaining("belongs to another cluster");
+            }
+        }
+    }
+
+    private QuorumCaller caller(String clusterId) {
+        return new QuorumCaller(self, () -> clusterId, rpc, new Incarnations(root.resolve(clusterId + ".json")));
+    }
+
+    private AppendEntriesReplyProto appendWithResends(AppendEntriesRequestProto request) throws InterruptedException {
+        for (int resendsLeft = 30; ; resendsLeft--) {
+            try {
+                return replica.append(request);
+            } catch (IOException e) {
+                assertThat(resendsLeft).as(e.toString()).isPositive();
+            }
+        }
+    }
+
+    private static boolean isWaiting(Thread thread) {
+        return thread.getState() == Thread.State.WAITING || thread.getState() == Thread.State.TIMED_WAITING;
+    }
+
+    /** So many entries from the leader of a term, of which it has committed none. */
+    private AppendEntriesRequestProto entries(long term, LogPosition previous, int count) {
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header(term))
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1);
+        if (!previous.equals(LogPosition.NONE)) {
+            request.setPreviousLog(proto(previous));
+        }
+        LongStream.rangeClosed(previous.index() + 1, previous.index() + count)
+                .forEach(index -> request.addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setMetadataEntry(MetadataProto.getDefaultInstance())));
+        return request.build();
+    }
+
+    private InstallSnapshotRequestProto image(LogPosition position) throws IOException {
+        Path file = ImageFile.write(root, position, new CatalogState().image()).path();
+        byte[] bytes = Files.readAllBytes(file);
+        return InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(header(position.term()))
+                .setLeaderTerm(position.term())
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setRequestId("image")
+                        .setTermIndex(proto(position))
+                        .setTotalSize(bytes.length)
+                        .setDone(true)
+                        .addFileChunks(FileChunkProto.newBuilder()
+                                .setFilename("sm/" + file.getFileName())
+                                .setTotalSize(bytes.length)
+                                .setFileDigest(ByteString.copyFrom(MD5FileUtil.computeMd5ForFile(file.toFile())
+                                        .getDigest()))
+                                .setData(ByteString.copyFrom(bytes))
+                                .setDone(true)))
+                .build();
+    }
+
+    /** The two other gateways lead by turns. */
+    private RaftRpcRequestProto header(long term) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(Voters.id(gateways.get(1 + (int) (term % 2))).toByteString())
+                .setReplyId(Voters.id(self).toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                        .setId(RaftGroupId.valueOf(CatalogFolder.GROUP).toByteString()))
+                .build();
+    }
+
+    private static TermIndexProto proto(LogPosition position) {
+        return TermIndexProto.newBuilder()
+                .setTerm(position.term())
+                .setIndex(position.index())
+                .build();
+    }
+}
