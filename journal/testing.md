@@ -75,6 +75,9 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `HostileClientsTest` no longer expects a long `strpos` to be refused (de0aa6a) | **Stricter.** That limit was removed on purpose, and a far longer search must now stop when it is killed. Eight more spinning queries and one more kind of thread are watched |
 | `EncryptedLinkTest` damages a stream in seven ways in place of two (b4d2388) | **Stricter.** It demands exactly the records before the damage, where any prefix passed. It forgives only the two bytes of a header that TLS 1.3 ignores |
 | `ExecutorTest`: odd seeds of the keyed cases expect 2,000 keys in an example | **As strict.** The bits must still be the reference's, now also with divided lookups. Even seeds are as they were |
+| `LoneGatewayTest` was rewritten, since a torn entry no longer stops the only gateway | **Stricter.** The old case tore a confirmed entry, and remains with the same demands. Three more kinds of damage were added, the refused log must be untouched, and no revision may be used twice |
+| `RecoveryTest` frees a file and collects before the loss, and no longer recovers once all nodes have started | **Stricter.** Every assertion remains, and one was added. `weft recover` now fails when no gateway waits, so the old order was wrong. The reviewer moved its helpers to `RecoverableCluster`, unchanged |
+| `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **Weaker, and repaired.** Any crash of the command would have passed, if a later try worked. Now only its two refusals are forgiven, and the catalog must still come back in time |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
 
 From 16940ab to ae2af39, no other fault test had a limit, a timing, a workload or a seed changed. The others only gained cases.

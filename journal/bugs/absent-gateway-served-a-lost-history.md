@@ -13,3 +13,5 @@
 **Fix.** A read now waits for that commit's term and index. Every term of a new lineage comes after all those of the old. The gateway then [sets its history aside](gateway-never-rejoined-after-a-recovery.md).
 
 **Cost.** The call for the leader's last commit has changed.
+
+**Second look.** By reading, with an absent history that is longer or shorter than the new one: no read gets past the wait for the new term.

@@ -15,3 +15,5 @@ So a removed `identity.json` no longer makes a new node either. A newer format i
 refuses to start and changes nothing. `lives.json` was already learned again from the other gateways, and the secret is for an operator to replace.
 
 **Cost.** A node's folder has one more file, `cluster/identity-spare.json`. A folder that is copied into place and loses power before the system has written it may still lose both copies.
+
+**Second look.** By reading: one damage still needs an operator, a flipped bit that turns the format's digit into a higher one. That cannot be told from a newer release's mark, so the node refuses, and changes nothing.

@@ -13,3 +13,5 @@
 **Fix.** It does none of a leader's work, and hands the lead to a member. It may still stand, since its log may be the only one that can win.
 
 **Cost.** None.
+
+**Second look.** The handover was read, and nothing was found.

@@ -14,3 +14,5 @@
 That alone would not do, since [a restarted gateway waits for the dead one](restart-with-a-gateway-down-stops-the-catalog.md). But a process's memory cannot be put back as a disk can. It remembers the old replica's term and how far its log was flushed, and nothing was acknowledged before it was flushed. If the reopened log reaches that far, the new replica counts as caught up, and votes in later terms only.
 
 **Cost.** None.
+
+**Second look.** The claim that nothing is acknowledged before it is flushed was checked against Ratis's source, and [was false in one case](follower-acknowledged-entries-it-never-wrote.md), which is now fixed. By reading, a cut log, a clone and an abandoned history all send the new replica through the full rule.

@@ -14,3 +14,5 @@
 The file of voters, `raft-meta.conf`, is checked against the log. Images no longer depend on Ratis's `.md5` files, which a full disk empties in the same way. See also [the election that died](election-died-on-a-failed-write.md) and [the empty cluster](recover-founded-an-empty-cluster.md).
 
 **Cost.** No `.md5` file is written beside an image. There is no ballast file, so no leader is elected while the disks have no byte free.
+
+**Second look.** By reading, no start can vote twice in a term for having dropped the saved vote.

@@ -14,3 +14,5 @@
 `weft faults` gained failed writes, failed and slow syncs, and an election on full disks. Two runs on four nodes, with 29 faults of these kinds, flipped catalogs and recoveries, kept every rule.
 
 **Cost.** None.
+
+**Second look.** By reading, no answer of a stopped replica gets out, and its successor cannot open the folder before the log's writer has ended.

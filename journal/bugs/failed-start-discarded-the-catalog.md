@@ -16,3 +16,5 @@ As cousins, each write, sync, rename and deletion of the mending fails in turn, 
 Without the fix the first test fails at its call of `weft recover`, before it looks for folders that were set aside. `CatalogFolderTest` tests new code, so it was never run without it.
 
 **Cost.** Each start reads the log twice, and writes the newest segment and image anew, for which it needs room. A file that gives a read error for good keeps its gateway out until an operator removes it.
+
+**Second look.** The survey was read against Ratis's truncation, rolling and purging, with a crash at each step, and keeps the history in all. It took [a log that contradicts its image](stale-entries-were-kept-beneath-an-image.md) for sound; such a log no longer comes about.

@@ -13,3 +13,5 @@
 **Fix.** The newest segment and the newest image, which are the only files that can be in that state, are copied to new files, synced and renamed before each start. The test checks only that they are new files, and was not run without the fix. No test makes the system drop a write.
 
 **Cost.** Each start writes up to 2 MB and one image.
+
+**Second look.** By reading, the newest segment is written anew before Ratis starts, on every path.

@@ -14,3 +14,5 @@
 The first attempt passed such an entry on to Ratis, whose answer sent the leader beyond the end of its own log, so that it never showed one again. The reproduction found that, and the test did not.
 
 **Cost.** None.
+
+**Second look.** Read with logs that are longer, shorter and restarted, and with a survivor whose own tail was uncommitted: each is set aside, or replaced by Ratis. No test yet forces the answer to an entry that is not committed.

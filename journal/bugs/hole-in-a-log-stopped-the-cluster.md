@@ -13,3 +13,5 @@
 **Fix.** Segments beyond a gap are moved to `damaged-*` before Ratis starts, so the log ends where it can be applied. A damaged or missing image, which is the cousin, gives way to the one before it or to the log alone.
 
 **Cost.** None.
+
+**Second look.** By reading, falling back on the log alone could apply [stale entries beneath an image](stale-entries-were-kept-beneath-an-image.md). That was forced in a test, and is fixed.

@@ -13,3 +13,5 @@
 **Fix.** A statement that has waited in vain does not wait again for half a minute. The list of attached catalogs, which already fell back to the last one known, does so at once for 20 s after a wait in vain, as long as there is no leader.
 
 **Cost.** A listing no longer outlasts an outage of over five seconds by its restarts.
+
+**Second look.** `Outages` was read: it only makes a statement fail sooner, and never lets one answer from an old catalog.

@@ -13,3 +13,5 @@
 **Fix.** Before each sync of the log, the directory is synced if the segments' names have changed. It is also synced before a vote is given or asked for, and after an image has been received.
 
 **Cost.** One listing of a small directory for each sync of the log, and one more sync for each segment and vote.
+
+**Second look.** By reading Ratis's writer: it calls the sync of the directory before each flush, and fails the write if that fails. A segment that is made and finished within one batch of 2 MB has its name synced only with the next flush.

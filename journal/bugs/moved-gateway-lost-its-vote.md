@@ -13,3 +13,5 @@
 **Fix.** A node that the catalog knows as a gateway does not start as a worker, and says to drain it first. That also covers a gateway that fails to resolve its own name. A seat that an older release has already deleted is not mended, and `weft status` does not point out a vacant one.
 
 **Cost.** None.
+
+**Second look.** By reading, the refusal holds. A seat is now vacant only after the operator has drained its gateway; `weft status` was never promised to show that, and the guide now says that it does not.

@@ -17,3 +17,5 @@ An older `weft backup` would have labelled a newer gateway's records as format 1
 
 **Cost.** The format of folders and backups rose from 1 to 2, the handshake from 4 to 5, and the backup protocol from `v1` to `v2`. An upgrade needs all nodes stopped, and there is no way back
 but an older backup. 93ebad7 still opens the folders of ad0d0f4c, since both are released and say 1.
+
+**Second look.** By reading, the mark is written before anything else in the folder, and a crash between its two copies leaves the one that older releases read marked.

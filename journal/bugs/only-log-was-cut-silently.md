@@ -14,3 +14,5 @@
 The cousins were a vanished segment, and the same damage on all of three gateways. Those tell each other their marks, and wait for `weft recover` if no log reaches one.
 
 **Cost.** A new file, `cluster/raft/confirmed`. The only gateway of a cluster makes two syncs for each batch of commits in place of one; that was not measured. Several gateways write the mark without a sync, so after a loss of power it may be behind.
+
+**Second look.** By reading Ratis's source, a commit never passes the flushed log, so the mark cannot refuse a sound folder.

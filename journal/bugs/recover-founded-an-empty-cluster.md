@@ -4,12 +4,14 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Reproduction:** B9, which holds now
-- **Test:** `CatalogRecoveryTest.aRecoveryWithoutTheOnlySurvivorIsRefused`, `CatalogRecoveryTest.aRecoveryTakesBackCatalogsThatWereSetAside`
+- **Test:** `CatalogRecoveryTest.aRecoveryWithoutTheOnlySurvivorIsRefused`, `CatalogRecoveryTest.aRecoveryTakesBackCatalogsThatWereSetAside`, `ReplicaTest.aGatewayOfAnotherClusterIsNotFollowed`
 
 **How it showed.** Two empty gateways named a new cluster, and the survivor followed them while it answered from its own catalog. The command exited with 0.
 
 **Cause.** A forced recovery accepted empty logs, the command did not wait for the outcome, and a replica followed a leader of any cluster.
 
-**Fix.** A recovery is refused if no gateway that answers has a catalog. A folder that names a cluster never founds one. Every message between gateways names its cluster, and a stranger's votes and entries are refused; no test reaches that check. The command now waits for each gateway's decision, and fails if none went on.
+**Fix.** A recovery is refused if no gateway that answers has a catalog. A folder that names a cluster never founds one. Every message between gateways names its cluster, and a stranger's votes and entries are refused. The command now waits for each gateway's decision, and fails if none went on.
 
 **Cost.** `weft recover` exits with 1 when no gateway was waiting, and waits up to 20 s for one that is silent. Its calls have changed.
+
+**Second look.** The check of the cluster's id now has a test, for votes, entries, images and handovers, and holds. The test was not run without the check.

@@ -13,3 +13,5 @@
 **Fix.** `FolderScrubber` reads them every ten seconds, or less often if they are large, and saves a fresh image from memory if one is damaged. For the cousin, a rotten segment that a follower needs, the leader also reopens its replica, which then starts without that segment.
 
 **Cost.** Up to a hundredth of one core on each gateway.
+
+**Second look.** The scrubber was read, and nothing was found.

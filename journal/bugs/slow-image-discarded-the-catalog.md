@@ -13,3 +13,5 @@
 **Fix.** A write that is under way, of the image, the mark or the log, counts as progress. No replica is opened until the old one has closed and the thread that writes its log has ended. [No failure to open counts as damage](failed-start-discarded-the-catalog.md).
 
 **Cost.** A gateway whose disk never answers never reopens its replica. Nothing is applied while an image is written, as before.
+
+**Second look.** By reading, no path opens a second replica while the first can still write.

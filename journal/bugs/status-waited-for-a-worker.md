@@ -14,3 +14,5 @@
 That covers `weft drain`, the console and a user's own query of `system.nodes` or `system.jobs`. Other queries wait as before.
 
 **Cost.** A query that waits for a worker is shown as `PLANNING`. A statement that has no plan, such as `CREATE SCHEMA`, no longer waits.
+
+**Second look.** `WorkerWait` was read, and nothing was found: a plan with any leaf that is not a system table still waits.

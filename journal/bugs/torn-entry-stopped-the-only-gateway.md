@@ -14,3 +14,5 @@
 The old test tore a confirmed entry; it remains as one of four cases.
 
 **Cost.** None.
+
+**Second look.** By reading, a damaged mark makes the gateway stricter and never laxer. The rewritten test is [stricter than the old one](../testing.md#changes-to-fault-tests).

@@ -13,3 +13,5 @@
 **Fix.** A commit returns only once the copy shows it. It waits for up to half a minute, and then says that the outcome is unknown. That mends every such caller.
 
 **Cost.** A statement through a lagging gateway waits longer.
+
+**Second look.** By reading, every path of a commit on a gateway waits for that gateway's copy.

@@ -13,3 +13,5 @@
 **Fix.** A node that was a member joins again whenever it sees a new lineage. One that has seen itself drained stays out.
 
 **Cost.** None.
+
+**Second look.** The loop that joins again was read, and nothing was found.

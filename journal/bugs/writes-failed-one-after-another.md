@@ -14,3 +14,5 @@
 The cousin was the queue for slots: statements then still failed in waves, five seconds apart, the last after 47 s. Now one that is over 20 s old does not wait if another has just waited in vain, and the last of 16 writers failed after 35 s. `OutagesTest` tests new code, so it was never run without it.
 
 **Cost.** None.
+
+**Second look.** By reading, the half minute now covers the wait for the turn, and a commit without its turn is still checked against the catalog.

@@ -158,6 +158,31 @@ final class CatalogRecoveryTest {
         cluster.start(1);
     }
 
+    @Test
+    @KnownBug(value = "late-witness-of-an-old-disk-is-not-believed", failsWith = "the worker that knows better")
+    void aWorkerThatComesAfterAnotherRestartStillShowsUpAnOldDisk() throws IOException {
+        start(1, 1);
+        putTheGatewayBack(() -> {
+            cluster.stop(1);
+            cluster.start(1);
+            cluster.stop(1);
+        });
+        cluster.start(0);
+        cluster.count(0, 30);
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.launch(1);
+        await("the worker to join, or the gateway to give its reason", () -> {
+            try {
+                cluster.catalog(0).snapshot();
+                return cluster.nodeIfStarted(1).isPresent();
+            } catch (CatalogUnavailable e) {
+                return e.getMessage().contains("its disk is an old copy");
+            }
+        });
+        assertThat(cluster.nodeIfStarted(1)).as("the worker that knows better").isEmpty();
+    }
+
     private void putTheGatewayBack(Runnable justBefore) throws IOException {
         cluster.stop(0);
         cluster.backUp(0);
@@ -224,6 +249,47 @@ final class CatalogRecoveryTest {
         assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(cluster.catalog(0)::snapshot)))
                 .as("two gateways of three serve")
                 .isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "old-disks-under-most-gateways-go-unnoticed", failsWith = "what the gateways answer")
+    void gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter() throws IOException {
+        start(3, 1);
+        cluster.stop(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.backUp(gateway);
+        }
+        cluster.start(0, 1, 2);
+        cluster.count(0, 30);
+        cluster.put(0, "key", "forgotten");
+        long revision = cluster.catalog(0).latest().revision();
+        await("the worker to see it", () -> cluster.catalog(3).latest().revision() >= revision);
+        cluster.stop(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.restore(gateway);
+        }
+        cluster.launch(0, 1, 2);
+
+        Catalog catalog = cluster.catalog(3);
+        IntStream.range(0, 18)
+                .forEach(_ -> succeeds(() -> assertThat(catalog.snapshot("key").get("key", String.class))
+                        .as("what the gateways answer")
+                        .contains("forgotten")));
+    }
+
+    @Test
+    @KnownBug(value = "gateways-cannot-all-move-at-once", failsWith = "Nothing was recovered")
+    void allGatewaysMoveToOtherAddressesAtOnce() throws IOException {
+        start(3, 0);
+        cluster.stop(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            Files.move(cluster.directory(gateway), cluster.directory(gateway + 3));
+        }
+        cluster.nameGateways(3, 4, 5);
+        cluster.launch(3, 4, 5);
+        await("the gateways to wait", () -> cluster.recoveryFailure().contains("there is no answer from"));
+        CatalogRecovery.force(cluster.gateways(), TestCluster.SECRET, true);
+        assertThat(cluster.get(3, "key")).contains("first");
     }
 
     private void drain(String dead, int through) {

@@ -12,9 +12,11 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -228,6 +230,25 @@ final class GatewayDiskTest {
             }
         }
         assertThat(faults).as("the faults that never struck").isEmpty();
+    }
+
+    /** A gateway syncs its vote before it answers, so late answers stand for slow syncs. */
+    @Test
+    @KnownBug(value = "slow-disks-hold-no-leader", failsWith = "gateways with slow disks serve")
+    void gatewaysWhoseSyncsTakeTwoSecondsElectALeader() {
+        start(3);
+        assertServes();
+        cluster.delayVotes(Duration.ofSeconds(2));
+        cluster.block((_, _) -> true);
+        assertThatThrownBy(cluster.catalog(0)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        await(
+                "no gateway to lead",
+                () -> IntStream.of(all)
+                        .noneMatch(gateway -> cluster.catalog(gateway).isLeader()));
+        cluster.heal();
+        assertThat(IntStream.range(0, 4).anyMatch(_ -> succeeds(cluster.catalog(0)::snapshot)))
+                .as("gateways with slow disks serve")
+                .isTrue();
     }
 
     private void assertServes() {

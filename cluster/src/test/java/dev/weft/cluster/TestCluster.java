@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
@@ -31,6 +32,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** Real nodes, with real sockets, disks and Ratis servers, in the test's process. Nodes are numbered, gateways first. */
 public final class TestCluster implements AutoCloseable {
@@ -43,6 +45,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<Integer, Launch> launches = new ConcurrentHashMap<>();
     private volatile List<Address> gateways;
     private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
+    private volatile Duration voteDelay = Duration.ZERO;
 
     private record Launch(Thread thread, CompletableFuture<ClusterNode> node) {}
 
@@ -128,6 +131,11 @@ public final class TestCluster implements AutoCloseable {
     /** Drops the gateways' messages from one to another wherever the rule says. */
     void block(BiPredicate<Integer, Integer> rule) {
         blocked = rule;
+    }
+
+    /** Makes the answer to every request for a binding vote so much later. */
+    void delayVotes(Duration delay) {
+        voteDelay = delay;
     }
 
     void isolate(int number) {
@@ -240,6 +248,14 @@ public final class TestCluster implements AutoCloseable {
         List.copyOf(launches.keySet()).forEach(this::stop);
     }
 
+    private static boolean isPreVote(RpcMessage<?> request) {
+        try {
+            return RequestVoteRequestProto.parseFrom(request.data().array()).getPreVote();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     private final class CuttableLinks implements Rpc {
         private final int self;
         private final Rpc real;
@@ -260,6 +276,9 @@ public final class TestCluster implements AutoCloseable {
             int other = peer.address().port() - basePort;
             if (!blocked.test(self, other)) {
                 RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
+                if (endpoint.name().equals("raft.vote") && !isPreVote(request)) {
+                    Uninterruptibles.sleepUninterruptibly(voteDelay);
+                }
                 if (!blocked.test(other, self)) {
                     return response;
                 }

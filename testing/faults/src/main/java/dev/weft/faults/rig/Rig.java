@@ -1,5 +1,6 @@
 package dev.weft.faults.rig;
 
+import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.PortRange;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster on this machine that is there to be broken. Closing it leaves only the logs. */
 public final class Rig implements AutoCloseable {
@@ -72,13 +74,16 @@ public final class Rig implements AutoCloseable {
         return nodes().subList(0, blueprint.gateways());
     }
 
-    /** Runs {@code weft recover}, which fails while too few gateways answer, and again once none is waiting. */
+    /** Runs {@code weft recover}. It may fail because too few gateways answer or none is waiting, and for nothing else. */
     public void recoverCatalog() {
         List<String> words = new ArrayList<>(List.of("recover", "--gateways=" + gateways, "--secret-file=" + secret));
         if (blueprint.guarded()) {
             words.add("--encrypt");
         }
-        Distribution.weft(words, Map.of());
+        Command command = Distribution.weft(words, Map.of());
+        if (Stream.of("No gateway was told.", "Nothing was recovered.").noneMatch(command.err()::contains)) {
+            command.orThrow();
+        }
     }
 
     /**
