@@ -68,6 +68,8 @@ SELECT * FROM TABLE(predict(model => 'prod', input => TABLE(points), version => 
 > ERROR: Give either a version or a tag, not both
 SELECT * FROM points FOR VERSION AS OF 'published';
 > ERROR: Name a version by its number, as in FOR VERSION AS OF 3
+SELECT * FROM dropped.weights FOR VERSION AS OF 'published';
+> ERROR: line 1:15: Schema 'dropped' does not exist
 SELECT count(*) FROM system.models FOR VERSION AS OF 40;
 > ERROR: Table 'system.models' has no versions; leave out FOR VERSION AS OF
 SELECT count(*) FROM system.nodes FOR VERSION AS OF 1;

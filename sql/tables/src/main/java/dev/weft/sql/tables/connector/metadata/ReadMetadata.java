@@ -119,11 +119,12 @@ abstract class ReadMetadata implements ConnectorMetadata {
             SchemaTableName name,
             Optional<ConnectorTableVersion> start,
             Optional<ConnectorTableVersion> end) {
-        OptionalLong version =
-                end.map(asOf -> OptionalLong.of(versionNumber(name, asOf))).orElse(OptionalLong.empty());
-        return nameResolver
-                .find(name, version)
-                .map(source -> new ScanHandle(
+        OptionalLong version = end.map(asOf -> versionNumber(name, asOf)).orElse(OptionalLong.empty());
+        Optional<ResolvedTable> found = nameResolver.find(name, version);
+        if (found.isPresent() && end.isPresent() && version.isEmpty()) {
+            throw new TrinoException(NOT_SUPPORTED, "Name a version by its number, as in FOR VERSION AS OF 3");
+        }
+        return found.map(source -> new ScanHandle(
                         name,
                         version,
                         source instanceof ResolvedTable.Provided provided
@@ -274,18 +275,16 @@ abstract class ReadMetadata implements ConnectorMetadata {
         return schema.map(Stream::of).orElseGet(() -> nameResolver.schemas().stream());
     }
 
-    private long versionNumber(SchemaTableName name, ConnectorTableVersion version) {
-        if (version.getPointerType() == PointerType.TARGET_ID && version.getVersionType() instanceof VarcharType) {
-            OptionalLong tagged =
-                    nameResolver.versionTagged(name.getSchemaName(), ((Slice) version.getVersion()).toStringUtf8());
-            if (tagged.isPresent()) {
-                return tagged.getAsLong();
-            }
+    /** Empty unless the version is named by a number, or by the tag of a model that exists. */
+    private OptionalLong versionNumber(SchemaTableName name, ConnectorTableVersion version) {
+        if (version.getPointerType() != PointerType.TARGET_ID) {
+            return OptionalLong.empty();
         }
-        if (version.getPointerType() != PointerType.TARGET_ID
-                || !List.of(BIGINT, INTEGER, SMALLINT, TINYINT).contains(version.getVersionType())) {
-            throw new TrinoException(NOT_SUPPORTED, "Name a version by its number, as in FOR VERSION AS OF 3");
+        if (version.getVersionType() instanceof VarcharType) {
+            return nameResolver.versionTagged(name.getSchemaName(), ((Slice) version.getVersion()).toStringUtf8());
         }
-        return (long) version.getVersion();
+        return List.of(BIGINT, INTEGER, SMALLINT, TINYINT).contains(version.getVersionType())
+                ? OptionalLong.of((long) version.getVersion())
+                : OptionalLong.empty();
     }
 }
