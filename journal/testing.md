@@ -80,6 +80,12 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **Weaker, and repaired.** Any crash of the command would have passed, if a later try worked. Now only its two refusals are forgiven, and the catalog must still come back in time |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
 
+The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.
+`tellsUnreachableFromLost` first runs a round of maintenance, and asserts the same: **as strict**. The store's simulation allows "lost" only while every holder is replaced, which is what the word means, and leaves dead disks out of its search for garbage
+but not out of its count of copies: **as strict**. The training referee accepts a failure only if it names a file of the source or the encoding that was really destroyed, and the job is no longer stopped for it: **stricter**.
+`Simulation.recover` dropped everything after any lasting refusal of writes, which was **too weak, and is repaired**: it now fails unless every storing node has replaced its disk.
+`CronTimetableTest` expected a night without a run, which was the bug, and is **stricter**. `SimulatedJob` asserts nothing, and runs the same iterations as before.
+
 From 16940ab to ae2af39, no other fault test had a limit, a timing, a workload or a seed changed. The others only gained cases.
 
 ## A profile that went missing

@@ -13,3 +13,5 @@
 **Fix.** A group that lies in one rack gives its last place to a node of another that has room. That also moves files written during the outage. With racks of unequal size, a home group that would lie in one rack borrows a node from another.
 
 **Cost.** With two racks each holds a copy of everything, so a small rack fills first. An existing cluster with uneven racks moves copies after the upgrade.
+
+**Second look.** Read for a move that never ends, or that costs a copy when the other rack goes away again. Nothing was found.

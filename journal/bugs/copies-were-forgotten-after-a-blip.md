@@ -13,3 +13,5 @@
 **Fix.** A holder that is asked always looks at its disk, and repair first tries the node's own copy. A read error or a missing folder is answered as "cannot read its disk", which can be retried, and never makes a file lost.
 
 **Cost.** The answer to a read between nodes changed its form. A file whose every copy gives a lasting read error is never called lost, though its copies count as missing.
+
+**Second look.** Read for a copy that is listed again while damaged, or after its deletion. It is read whole first, and listed under the lock that deletion takes.

@@ -13,3 +13,5 @@
 **Fix.** `CheckedSpiller` hands each page to Trino's spiller as one binary value, and keeps its checksum in memory. A page that differs or is missing fails the query, and a job then repeats its scan. The test damages real spill files. It was not run without the fix.
 
 **Cost.** One more copy of each spilled page on its way out and on its way back, and a checksum. Not measured.
+
+**Second look.** On two nodes with heaps of 512 MB, a sort and a window spilled 584 and 450 MB and gave the right answers. Two heavier queries ran out of memory, as they do on ad0d0f4c. No join was seen to spill.

@@ -16,3 +16,5 @@ A failure counts only if all members were up before and after it, so that no job
 A query that other queries crowd out is not counted either. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** None.
+
+**Second look.** `Diagnosis` and its callers were read for a passing fault that fails a job, and none was found. Retrying beside a dead member was left: that member may be the memory that is lacking, and draining it ends the wait.

@@ -13,3 +13,5 @@
 **Fix.** The end of the interval winds a job down [as a stop does](stop-waited-for-the-next-scan.md), in every state, also while a lost version is computed again. A job that has not trained yet, and has met no failure, gets 20 s more, so that a short interval still trains. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** A job whose first spool takes 20 s longer than its whole interval now ends without an iteration.
+
+**Second look.** Read for a wait that `windDown` does not reach. None was found.

@@ -14,3 +14,5 @@
 The simulation no longer stops a job whose source is lost: the job must end by itself. Its referee now accepts a failure that names a destroyed file of the source or the encoding. It also checks that a job which stands still says why (`StallWatch`). The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** None.
+
+**Second look.** By reading, only a file that the leader confirms as needed can fail a job.

@@ -15,3 +15,5 @@ That alone gave a commit after 42 s, because every write and look-up of the stor
 It does so for fewer than half of the members. The other gateways keep their own opinion, and nothing notices such a node while no job runs on it, so an `INSERT` can still wait ten seconds for it. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** A node that only the leading gateway cannot call is not used until that is mended, and in time its files are copied elsewhere.
+
+**Second look.** By reading, a doubt ends at the first answered probe and never covers half of the members. The wait of an `INSERT` costs time only.

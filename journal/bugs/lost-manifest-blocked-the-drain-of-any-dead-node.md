@@ -13,3 +13,5 @@
 **Fix.** If every unread manifest is lost, and the writes from before the move have ended, a silent leaver is not waited for. A holder that had all the group's files must still have reported. A manifest whose holders are only down is still waited for, and the drain names it.
 
 **Cost.** None.
+
+**Second look.** By reading, a silent leaver can be let go with the only good copy of a file that a lost manifest lists, if the other holders have lost theirs too. It does not delete that copy while the manifest is needed, and is taken back in when it returns.

@@ -13,3 +13,5 @@
 **Fix.** They are bounded by the revision of the entry that names it, and `weft status` counts the manifest as lost. New manifests are read before those that have failed, so many lost ones do not hold them up. Files from before that entry are still spared, since any of them may be the manifest's.
 
 **Cost.** None.
+
+**Second look.** By reading, the bound is safe, since a file is written before any entry can name it. Beside it, [a stuck gateway stopped all collection](stuck-gateway-stopped-all-collection.md), which is fixed.

@@ -13,3 +13,5 @@
 **Fix.** `CronRunner` gives each time that comes a thread of its own. It interrupts that thread, which cancels the scan, when the schedule is dropped or replaced or the gateway loses the lead. A slow analysis, or any failure, likewise affects only its own schedule. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** Schedules that are due together now check and count at the same time.
+
+**Second look.** Read for two threads that start one time twice. The start and the move to the next time are one transaction.

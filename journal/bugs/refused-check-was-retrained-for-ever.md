@@ -13,3 +13,5 @@
 **Fix.** `Diagnosis` judges another node's failure by what was thrown there, so the job fails at once with the refusal. The cousins, any other failure that recurs in a commit, an opening or a node's start, [fail it the fifth time](failing-source-was-scanned-for-ever.md). `CREATE MODEL` does not check the limit itself. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** None.
+
+**Second look.** By reading, only a commit or the end of the job clears the count of suspect failures, so training up to the check does not.

@@ -13,3 +13,5 @@
 **Fix.** The gap becomes a segment that names the lost manifest. Reading it fails and names the iterations, or succeeds if the manifest is back. The gap does not keep that version alive, because a lost manifest holds up the collection of older files. So once the version has expired, the gap is for good, and remains an error.
 
 **Cost.** None.
+
+**Second look.** By reading, a gap always gives an error. That it [outlasts the return of the disks](gap-in-a-history-outlasts-the-return-of-its-disks.md) is now an open bug.

@@ -13,3 +13,5 @@
 **Fix.** The holder's view must have reached the lease.
 
 **Cost.** At most one read of the catalog by each holder for each lease, if its view is behind.
+
+**Second look.** By reading, a holder whose view has reached the lease has also seen every earlier change of the group. Nothing was found.

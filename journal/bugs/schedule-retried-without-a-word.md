@@ -14,3 +14,5 @@
 That is a column of its own, because `skipped_because` says that a time will never run. A reason is cut to 1,000 characters, so that it can always be recorded. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c. Only the reproduction has the job that is too large.
 
 **Cost.** `SHOW SCHEDULES` has a new last column, `late_because`. A schedule's record has the new field `lateBecause`, whose absence means that it is not late.
+
+**Second look.** Read for a refusal that is neither skipped nor explained. None was found.

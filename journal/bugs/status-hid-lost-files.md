@@ -13,3 +13,5 @@
 **Fix.** The store counts both, and lost files too. `weft status` reads those totals from the new table `system.copy_groups`, and the metrics gain `lost_files`. A holder finds at most 200 more lost files in each round, so that number may take a while to reach its total; the missing copies and the exit code are right at once.
 
 **Cost.** A new system table, and new fields in the store's status.
+
+**Second look.** The counts were read for groups without holders, unknown groups and draining machines. Nothing was found.

@@ -14,3 +14,5 @@
 After the end of an interval a scan gets ten minutes, unless it stands still. Scoring that gets on is waited for, as before. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** A result whose judging needs a longer scan than that is not published, and `ALTER MODEL` must do it. A job that has reached its target now waits out a fault for as long as it lasts, where it used to end unpublished after ten minutes.
+
+**Second look.** By reading, a scan that stands still for 20 s after the end of an interval, as beside a paused node, costs the result its publication. The version is kept, and the job says that it was not scored.

@@ -15,3 +15,5 @@ The cousins are mended in one place: `JobStateMachine.windDown` looks at a stop 
 The test stops a job that is backing off, opening, sampling, computing, waiting for a node, committing, checking, or computing a lost version. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** After a stop, nodes that make no progress are waited for 5 s, or for three iterations or commits, or for a fifth of the unsaved time, whichever is longest. Then the unsaved work is given up. A job that is stopped before its first attempt has opened makes no version 0.
+
+**Second look.** Read for a slow but healthy job that loses work. One whose last save takes over three times the estimate, and longer than the other two limits, does lose what was unsaved; no confirmed version is at risk.

@@ -13,3 +13,5 @@
 **Fix.** Both stay until another machine has taken the place of one.
 
 **Cost.** None.
+
+**Second look.** `keepUnreplaced` was read for a plan that leaves fewer than two holders while two members hold the files. None was found, and a leaver still goes only after an audit.

@@ -13,3 +13,5 @@
 **Fix.** A job whose `commit_every` is over 100,000 also commits the multiples of 100,000. The cousin, a lost version that is computed again, cannot commit on its way, so its losses are written to the history's files in pieces of that size. That path is tested in the state machine only. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** Such a job makes more versions than it was asked for.
+
+**Second look.** By reading, pieces and commits never overlap, and a missing loss still fails the attempt. The pieces are still not run against a real store.

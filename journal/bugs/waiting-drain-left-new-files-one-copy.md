@@ -13,3 +13,5 @@
 **Fix.** Draining machines now make up two, both for new files and in the status. A new group that takes in a draining node rewrites that node's entry, so a removal that was decided before fails. If the draining node is down, the write is refused. Also tried: two of three nodes draining, and the drain's end once a machine is added.
 
 **Cost.** A cluster of two machines whose dead one is being drained takes no writes until another is added. Before, it took them with one copy.
+
+**Second look.** Read for a draining node that is down, that shares a machine, or that is removed during a write. No way to one copy was found.

@@ -15,3 +15,5 @@
 Two earlier forms failed. The first refused whenever all machines stood in for a missed disk; the training simulation, which wipes disks one after another, then never wrote again. The second knew stand-ins by the machines in the groups; the store's simulation showed that a node whose disk had held nothing was trusted. [Disks that go missing in turn](writes-are-lost-if-disks-replaced-in-turn-return-together.md) are still open.
 
 **Cost.** The stored record of an address gains the field `displaced`, whose absence means false. While a replaced disk is missed, writes need one node that never replaced a disk, if the cluster has any, and such nodes take more than their share.
+
+**Second look.** Mislaying only two of three disks [lost a write](write-was-lost-when-two-of-three-disks-returned.md) in a new test. That is fixed too.

@@ -132,10 +132,15 @@ final class CatalogMachine extends BaseStateMachine {
         ByteString data = entry.getStateMachineLogEntry().getLogData();
         checkFormat(data.byteAt(0));
         Transaction transaction = Json.read(data.substring(1).toByteArray(), Transaction.class);
-        state.enter(entry.getTerm());
-        String outcome = Json.write(state.apply(transaction).orElse(null));
-        publish(entry.getTerm(), entry.getIndex());
-        return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
+        try {
+            state.enter(entry.getTerm());
+            String outcome = Json.write(state.apply(transaction).orElse(null));
+            publish(entry.getTerm(), entry.getIndex());
+            return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
+        } catch (OutOfMemoryError e) {
+            stop("it ran out of memory in the midst of a change");
+            throw HalfChangedReplica.endTheNode(e);
+        }
     }
 
     /** Ratis calls this for every other entry, such as the one with which each leader opens its term. */

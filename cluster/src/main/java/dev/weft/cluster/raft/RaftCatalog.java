@@ -147,7 +147,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             if (endpoint != ReplicaStatus.ASK) {
                 replica.quorumCaller().checkSameCluster(request.value());
             }
-            RpcMessage<Stamp> answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
+            RpcMessage<Stamp> answer;
+            try {
+                answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
+            } catch (OutOfMemoryError e) {
+                throw HalfChangedReplica.endTheNode(e);
+            }
             if (replica.whyStopped().isPresent()) {
                 throw new GatewayNotAnswering(replica.whyStopped().get());
             }

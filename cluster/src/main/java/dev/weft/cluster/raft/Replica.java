@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Clock;
@@ -350,7 +351,12 @@ final class Replica implements AutoCloseable {
         RaftClientReply reply;
         try {
             reply = await(() -> submitOnce(id, request), deadline);
+        } catch (OutOfMemoryError e) {
+            throw HalfChangedReplica.endTheNode(e);
         } catch (ClusterException e) {
+            if (Throwables.getRootCause(e) instanceof OutOfMemoryError error) {
+                throw HalfChangedReplica.endTheNode(error);
+            }
             if (e.getCause() instanceof TimeoutException && isLeader()) {
                 throw new StillWriting();
             }

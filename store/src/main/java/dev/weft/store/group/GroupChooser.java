@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 
 /** Chooses the group for a new file, and records the group in the catalog if it is new. */
 public final class GroupChooser {
+    private static final int NODES_PER_FIRST_DISK_MAX = 3;
     private static final int ATTEMPTS_MAX = 10;
 
     /** Keeps group ids short, since one is part of every file reference. */
@@ -85,6 +86,7 @@ public final class GroupChooser {
                     }
                 }
             }
+            members = withAFirstDisk(members, usable, placement, snapshot);
             Optional<Choice> choice = find(groups, members, placement.copies());
             if (choice.isPresent()) {
                 return choice;
@@ -92,6 +94,31 @@ public final class GroupChooser {
             snapshot = view.atLeast(register(snapshot, members, placement.copies()));
         }
         return Optional.empty();
+    }
+
+    /**
+     * Brings a node that has replaced no disk into a group that has none, since the others' old disks may be put back all at
+     * once. Where such nodes have become rare, they would get too many copies, and the disks are taken to be gone.
+     */
+    private List<Member> withAFirstDisk(
+            List<Member> group, List<Member> usable, CopyPlacement placement, Snapshot snapshot) {
+        if (group.size() == usable.size()) {
+            return group;
+        }
+        Set<String> displacers = standIns.displacers(snapshot);
+        if (!group.stream().map(Member::id).allMatch(displacers::contains)) {
+            return group;
+        }
+        List<Member> onFirstDisks = usable.stream()
+                .filter(member -> !displacers.contains(member.id()))
+                .toList();
+        // Files with one key must meet, whoever writes them.
+        String kept = placement.key().isPresent()
+                ? group.getFirst().id()
+                : cluster.self().id();
+        return onFirstDisks.size() * NODES_PER_FIRST_DISK_MAX < usable.size()
+                ? group
+                : HomeGroups.withOneOf(group, kept, onFirstDisks);
     }
 
     private void refuseIfDisksAreStillMislaid(Predicate<Member> isUsable) {

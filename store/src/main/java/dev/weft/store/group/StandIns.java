@@ -25,10 +25,13 @@ public final class StandIns {
 
     /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
     public Set<String> in(Snapshot snapshot) {
-        if (snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
-                .noneMatch(group -> missesADisk(group, snapshot))) {
-            return Set.of();
-        }
+        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream().anyMatch(group -> missesADisk(group, snapshot))
+                ? displacers(snapshot)
+                : Set.of();
+    }
+
+    /** The ids of the members that have replaced a disk. Even one that nobody misses may be put back. */
+    Set<String> displacers(Snapshot snapshot) {
         List<Entry> members = snapshot.scan(Member.PREFIX);
         Displacers last = known;
         if (!last.members().equals(members)) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -17,7 +18,8 @@ import java.util.concurrent.Executor;
  * on from any gateway, and must find its files. A gateway that is drained or replaced no longer counts.
  *
  * <p>A catalog names only files of leases that had begun by its revision. So while a gateway is down, the files of
- * earlier leases are kept, and later ones, such as the checkpoints of a job, are collected as usual. Nothing is stored:
+ * earlier leases are kept, and later ones, such as the checkpoints of a job, are collected as usual. One that runs but
+ * stays behind for the grace period, as with a failed disk, counts as down. Nothing is stored:
  * a new leader takes its own first revision for the bound, which keeps more.
  */
 final class LaggingGateways {
@@ -27,13 +29,15 @@ final class LaggingGateways {
 
     private final ClusterNode cluster;
     private final Executor executor;
+    private final StateTimers<String> lag;
 
-    /** For each gateway that is down, the revision of the first round that found it so. */
-    private Map<String, Long> downSince = Map.of();
+    /** For each gateway that is down or behind, a revision that its catalog is taken not to have passed. */
+    private Map<String, Long> bounds = Map.of();
 
-    LaggingGateways(ClusterNode cluster, Executor executor) {
+    LaggingGateways(ClusterNode cluster, Executor executor, Duration grace) {
         this.cluster = cluster;
         this.executor = executor;
+        this.lag = new StateTimers<>(cluster.clock(), grace);
     }
 
     static void serve(ClusterNode cluster) {
@@ -54,19 +58,25 @@ final class LaggingGateways {
         List<Member> alive = others.stream()
                 .filter(gateway -> cluster.membership().isAlive(gateway.id()))
                 .toList();
-        Map<String, Long> down = new HashMap<>();
-        others.stream()
-                .filter(gateway -> !alive.contains(gateway))
-                .forEach(gateway -> down.put(gateway.id(), downSince.getOrDefault(gateway.id(), snapshot.revision())));
-        downSince = down;
         Map<String, Boolean> answers = FanOut.ask(
                 alive,
                 Member::id,
                 gateway -> cluster.rpc().call(gateway, HAS_REACHED, snapshot.revision(), TIMEOUT),
                 executor);
-        // One that runs but is behind may stop at any revision on its way.
-        return alive.stream().allMatch(gateway -> answers.getOrDefault(gateway.id(), false))
-                ? down.values().stream().max(Long::compare).orElse(0L)
-                : snapshot.revision();
+        List<String> lagging = others.stream()
+                .map(Member::id)
+                .filter(id -> !answers.getOrDefault(id, false))
+                .toList();
+        List<String> running =
+                alive.stream().map(Member::id).filter(lagging::contains).toList();
+        Set<String> stuck = lag.overdue(running);
+        Map<String, Long> next = new HashMap<>();
+        for (String id : lagging) {
+            // One that is catching up may stop at any revision on its way.
+            boolean catchingUp = running.contains(id) && !stuck.contains(id);
+            next.put(id, catchingUp ? snapshot.revision() : bounds.getOrDefault(id, snapshot.revision()));
+        }
+        bounds = next;
+        return next.values().stream().max(Long::compare).orElse(0L);
     }
 }

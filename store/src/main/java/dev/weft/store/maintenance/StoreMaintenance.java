@@ -39,6 +39,12 @@ public final class StoreMaintenance {
     private static final Logger log = Logger.get(StoreMaintenance.class);
     private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(10);
 
+    /**
+     * @param horizon the files of which {@link #live} says whether they are needed, leaving aside the pins of silent nodes
+     * @param mayGrow whether some manifest was out of reach, but may yet be read
+     */
+    private record Listing(CollectionHorizon horizon, boolean mayGrow) {}
+
     private final ClusterNode cluster;
     private final Executor executor;
     private final Function<FileRef, Manifest> manifests;
@@ -50,8 +56,7 @@ public final class StoreMaintenance {
     private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of());
     private CollectionHorizon lastHorizon = new CollectionHorizon(0, Set.of(), 0);
 
-    /** The files of which {@link #live} says whether they are needed, leaving aside the pins of silent nodes. */
-    private volatile Optional<CollectionHorizon> known = Optional.empty();
+    private volatile Optional<Listing> known = Optional.empty();
 
     /** The groups that had every live file in the last round. */
     private Set<Integer> wholeGroups = Set.of();
@@ -67,7 +72,7 @@ public final class StoreMaintenance {
         this.executor = executor;
         this.manifests = manifests;
         this.census = new LeaseCensus(cluster, executor, grace);
-        this.laggingGateways = new LaggingGateways(cluster, executor);
+        this.laggingGateways = new LaggingGateways(cluster, executor, grace);
         this.lists = new LiveListSender(cluster.rpc(), live, random);
         this.mover = new GroupMover(cluster, grace);
     }
@@ -81,7 +86,9 @@ public final class StoreMaintenance {
                 snapshot.revision(),
                 rootRevisions(snapshot),
                 manifest -> manifests.apply(manifest).children());
-        known = Optional.of(new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo()));
+        known = Optional.of(new Listing(
+                new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo()),
+                live.anyManifestOutOfReach().isPresent()));
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
         var horizon = new CollectionHorizon(
                 snapshot.revision(), claimed.openLeases(), uncertainUpTo, laggingGateways.keptUpTo(snapshot));
@@ -99,9 +106,19 @@ public final class StoreMaintenance {
         return status;
     }
 
-    /** Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. That is not known before the first round. Any thread may call this. */
+    /**
+     * Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. That is not known
+     * before the first round, nor while a manifest that may list the file is out of reach. Any thread may call this.
+     */
     Optional<Boolean> hasGivenUp(FileRef file) {
-        return known.map(horizon -> horizon.covers(file) && !live.contains(file));
+        return known.flatMap(listing -> {
+            if (live.contains(file)) {
+                return Optional.of(false);
+            }
+            return listing.mayGrow() && file.id().lease() <= listing.horizon().uncertainUpTo()
+                    ? Optional.empty()
+                    : Optional.of(listing.horizon().covers(file));
+        });
     }
 
     /** The earliest revision at which an entry of the snapshot was written that names each root. */

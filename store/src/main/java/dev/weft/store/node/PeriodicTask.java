@@ -28,7 +28,7 @@ public record PeriodicTask(String name, Duration pause, Runnable step) {
             step.run();
         } catch (ClusterException e) {
             log.debug("The %s will try again: %s", name, e.getMessage());
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             if (!Thread.currentThread().isInterrupted()) {
                 log.error(e, "The %s failed, and will try again", name);
             }

@@ -11,10 +11,19 @@ final class PeriodicTaskTest {
     /** Only a full heap ends the process. Running out of threads or of direct buffers throws the same error. */
     @Test
     void goesOnAfterRunningOutOfMemory() throws InterruptedException {
+        assertGoesOnAfter(new OutOfMemoryError("Cannot reserve direct buffer memory"));
+    }
+
+    @Test
+    void goesOnAfterAnyOtherError() throws InterruptedException {
+        assertGoesOnAfter(new StackOverflowError());
+    }
+
+    private static void assertGoesOnAfter(Error error) throws InterruptedException {
         var steps = new AtomicInteger();
         var periodicTask = new PeriodicTask("test", Duration.ZERO, () -> {
             if (steps.incrementAndGet() == 1) {
-                throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+                throw error;
             }
             Thread.currentThread().interrupt();
         });

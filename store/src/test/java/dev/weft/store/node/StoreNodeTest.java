@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
@@ -390,6 +391,60 @@ final class StoreNodeTest {
         assertThat(copiesOf(file)).hasSize(2);
     }
 
+    /** No file is missed meanwhile, since the third node has them all. */
+    @Test
+    void aWriteOnTwoOfThreeNodesWithoutTheirDisksOutlivesTheReturnOfTheDisks() throws IOException {
+        start(3);
+        commit("old", CopyPlacement.table());
+        List<Member> withDisks = List.of(self(1), self(2));
+        replaceDisks(1, 2);
+
+        List<FileRef> files = IntStream.range(0, 3)
+                .mapToObj(writer -> commit(writer, "new" + writer, CopyPlacement.modelVersion()))
+                .toList();
+        runMaintenance();
+        nodes.set(1, open(cluster.start(withDisks.getFirst())));
+        nodes.set(2, open(cluster.start(withDisks.getLast())));
+        runMaintenance();
+
+        for (FileRef file : files) {
+            assertThat(store(0).readAll(file)).isEqualTo(bytes);
+            assertThat(copiesOf(file)).hasSize(2);
+        }
+    }
+
+    @Test
+    void theLastNodeWithItsFirstDiskDoesNotGetEveryFile() throws IOException {
+        start(4);
+        replaceDisks(1, 2, 3);
+
+        assertThat(copiesOf(commit(3, "t", CopyPlacement.modelVersion()))).containsExactly(2, 3);
+    }
+
+    @Test
+    void aGatewayWhoseCatalogStandsStillKeepsItsOwnFilesButNotLaterOnes() throws IOException {
+        start(2);
+        FileRef earlier = commit("earlier", CopyPlacement.table());
+        ClusterNode gateway = cluster.start(new Member(
+                "stuck", new Address("127.0.0.1", 9), "stuck", "default", true, false, 1, 1, Member.State.ACTIVE));
+        Snapshot reached = cluster.catalog().snapshot();
+        Catalog stuck = overriding(
+                Catalog.class,
+                overriding(Catalog.class, gateway.catalog(), "latest", () -> reached),
+                "snapshot",
+                () -> reached);
+        nodes.add(open(overriding(ClusterNode.class, gateway, "catalog", () -> stuck)));
+        drop("earlier");
+        runMaintenanceBeyondTheGracePeriod();
+
+        FileRef later = commit("later", CopyPlacement.table());
+        drop("later");
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(copiesOf(earlier)).hasSize(2);
+        assertThat(copiesOf(later)).isEmpty();
+    }
+
     @Test
     void nodesThatAllLackTheirDisksTakeNoWriteUntilWhatIsLostHasBeenDropped() throws IOException {
         start(2);
@@ -661,6 +716,39 @@ final class StoreNodeTest {
             restart(0);
             assertThatThrownBy(() -> store(3).readAll(file)).hasMessageContaining("this can be retried");
         }
+    }
+
+    @Test
+    void aCollectedFileIsNotCalledLostWhileANewerManifestIsOutOfReach() throws IOException {
+        start(2);
+        FileRef collected = commitAndCollect();
+        try (OpenLease open = store(0).openLease("test")) {
+            publish(open.lease(), "newer", manifest(open.lease(), List.of()));
+        }
+        nodes.forEach(node -> node.disk().failsReads = true);
+        runMaintenance();
+        nodes.forEach(node -> node.disk().failsReads = false);
+
+        assertThatThrownBy(() -> store(1).readAll(collected)).hasMessageContaining("can be retried");
+    }
+
+    @Test
+    @KnownBug(value = "collected-file-is-called-lost-beside-a-lost-manifest", failsWith = "is lost")
+    void aCollectedFileIsNotCalledLostWhileANewerManifestIs() throws IOException {
+        start(2);
+        FileRef collected = commitAndCollect();
+        commitUnderALostManifest("newer");
+        runMaintenance();
+
+        assertThatThrownBy(() -> store(1).readAll(collected)).hasMessageContaining("can be retried");
+    }
+
+    private FileRef commitAndCollect() {
+        FileRef file = commit("collected", CopyPlacement.table());
+        drop("collected");
+        runMaintenance();
+        assertThat(copiesOf(file)).isEmpty();
+        return file;
     }
 
     /** Maintenance deletes a retiring group once the leases from before its retirement have ended, whoever is silent. */

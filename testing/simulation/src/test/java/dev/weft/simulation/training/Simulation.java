@@ -1,5 +1,7 @@
 package dev.weft.simulation.training;
 
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.simulation.training.world.Plant;
 import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
@@ -76,6 +78,12 @@ final class Simulation {
                 && !world.within(RECOVERY_MAX, () -> clients.send("insert", Statements::rewriteSource))) {
             // Machines that have lost the last copy of a file take no new ones, until their disks are back or what is
             // lost is dropped. Too few others are left, so the user does as the refusal says.
+            Set<String> replacements = MembershipRules.displacers(world.consensus.truth());
+            world.check(
+                    Member.allIn(world.consensus.truth()).stream()
+                            .filter(Member::takesWork)
+                            .allMatch(member -> replacements.contains(member.id())),
+                    "Writes are refused, though a node that stores files still has its first disk");
             world.count("lost nearly all disks");
             if (Models.find(world.consensus.truth(), Statements.MODEL).isPresent()) {
                 insist("stop", Statements::stop);

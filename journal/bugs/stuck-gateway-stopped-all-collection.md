@@ -1,0 +1,15 @@
+# A gateway that ran, but whose catalog stood still, stopped the deletion of every file in the cluster
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `StoreNodeTest.aGatewayWhoseCatalogStandsStillKeepsItsOwnFilesButNotLaterOnes`
+
+**How it showed.** By reading, and then in the test, which failed before the fix. With one gateway's disk dead or full under a living process, no checkpoint and no dropped table would be deleted again, until all disks were full.
+
+**Cause.** [Keeping the files of a gateway that is behind](recover-found-its-files-collected.md) took every running gateway to be about to catch up.
+
+**Fix.** One that has been behind for a minute counts as down: the files from before then are kept, and later ones are collected.
+
+**Cost.** A gateway that needs over a minute to catch up is exposed like one that returns: if it loses all the others on its way, it may name files that are gone.
