@@ -88,6 +88,11 @@ but not out of its count of copies: **as strict**. The training referee accepts 
 
 From 16940ab to ae2af39, no other fault test had a limit, a timing, a workload or a seed changed. The others only gained cases.
 
+The training simulation's referee was changed because a clone can now start with two versions, and a result that cannot be read is withheld also without a holdout (aeaab51a). Both reasons are true, but
+the change was **weaker than it needed to be, and is repaired**: it excused any withheld job that was stopped, or in whose schedule any file had been destroyed, and let a clone start with any versions. Without a holdout, a job is now excused only
+if it was stopped or timed, its result's last probe failed, and a file that it calls lost is one of that result's and really gone. No such job may publish a version that was never probed. A clone's only other version must be its best.
+120 schedules of each kind pass, and every planted bug is still caught.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

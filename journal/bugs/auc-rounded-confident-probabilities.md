@@ -13,3 +13,5 @@
 **Fix.** It ranks doubles, which also tells apart probabilities near 0 and in the middle.
 
 **Cost.** An entry of a partial result has four more bytes.
+
+**Second look.** Read, with the ranks at 0, one half and 1 in mind; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `SharedLoading`, which bound programs use too, lets the next in line load it. A job's held-out checks use the same path.
 
 **Cost.** None.
+
+**Second look.** Read, with its test; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** A clone with `patience` on the same course takes over both. A clone of an old version whose best is no longer kept counts afresh.
 
 **Cost.** Such a clone starts with two versions.
+
+**Second look.** Clones were made in mid-course, after an early stop, and after `patience` was set to 0, and each trained on or stayed stopped as its original would.

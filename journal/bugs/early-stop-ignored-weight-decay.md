@@ -13,3 +13,5 @@
 **Fix.** The optimizer's options and the precision are compared too.
 
 **Cost.** None.
+
+**Second look.** Read, with its test; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `RowSample` adds rows with a chance in proportion to their copies, counted in a sketch that does not depend on order, and weighs every row by its chance. Where hundreds of fairly common rows lie among very many single ones, their share is right on average, and off by several percent. The loss now counts `sample_weight`, as that of `evaluate` does. `RowSampleTest` tests the new class, and so was not run without the fix.
 
 **Cost.** Samples differ from those of earlier releases. A model with a `sample_weight` needs that column in the input. A partial result has up to 65,536 more counters.
+
+**Second look.** The argument that order does not show was followed through merging and pruning. 300,000 rows, a third of them common, gave the same bits in four orders.

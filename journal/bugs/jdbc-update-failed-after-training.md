@@ -13,3 +13,5 @@
 **Fix.** For Trino's JDBC driver they are updates by default, like `CREATE TABLE`. No answer suits both methods: the driver sends the same request for each, and throws afterwards if the answer is of the other kind. So `executeQuery` now throws after these statements have run, as it does for an `INSERT`, unless `training_as_updates` is false. `weft sql` and the tests' client set that.
 
 **Cost.** A changed default: a JDBC program that reads the rows of `TRAIN` must set the property to false.
+
+**Second look.** Read. The changed test is stricter, since it no longer sets the property; `docs/models.md` still told JDBC programs to use `executeQuery`, and is corrected.

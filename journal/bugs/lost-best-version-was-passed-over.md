@@ -13,3 +13,5 @@
 **Fix.** The job publishes nothing, and `not_published_because` names the loss. The same goes for a best version that no longer fits the program. The best version is not computed again.
 
 **Cost.** None.
+
+**Second look.** Read. A lost version is promised to be computed again or named, and this one is named, so nothing stays open.

@@ -13,3 +13,5 @@
 **Fix.** Estimates in the system's own session pass. Their figures only choose slices, and reach no client.
 
 **Cost.** None.
+
+**Second look.** Read, with its test; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** NaN and the infinities count as NULL in fitting, training and `evaluate`. An old model that has such a class keeps it.
 
 **Cost.** None.
+
+**Second look.** Read, with its test; nothing was found.

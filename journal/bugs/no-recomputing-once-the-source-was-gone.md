@@ -13,3 +13,5 @@
 **Fix.** It takes the recorded source of the latest version.
 
 **Cost.** None.
+
+**Second look.** Jobs of no iterations were run after an import, after an early stop and after the table had changed, and the next job read the new rows.

@@ -13,3 +13,5 @@
 **Fix.** It is allowed beside a program of one's own, where it chooses the measure, and is printed.
 
 **Cost.** The stored options gain `ownQuantile`.
+
+**Second look.** Read. `models/minimize.sql` only gained the printed option.

@@ -13,3 +13,5 @@
 **Fix.** It keeps its own history, timings included, unless that is lost too. Without the fixes the test fails earlier, for its dropped source, so it was not seen to fail for this reason.
 
 **Cost.** None.
+
+**Second look.** Read; nothing was found.

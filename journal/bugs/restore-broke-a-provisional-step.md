@@ -13,3 +13,5 @@
 **Fix.** Such a model's restore passes over a number where that keeps the parity, also at an early stop. A program of one's own that uses `i % n` still goes on from the new number, as the documents say.
 
 **Cost.** Such a restore may use up two numbers.
+
+**Second look.** A restore that passed over a number was followed by `TO VERSION` of that number, which did nothing, and by further training; nothing was found.

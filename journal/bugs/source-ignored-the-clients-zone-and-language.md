@@ -13,3 +13,5 @@
 **Fix.** `SourceQuery` records the zone and the language, and one `QuerySettings` serves the source, the holdout's condition and `TRANSFORM` in scoring, with `current_user` and `current_schema`. The input of `predict` is the scoring client's own query, so a client in another zone than the author's still computes that input in its own; only `TRANSFORM` is the same for everybody.
 
 **Cost.** `SourceQuery` gains `timeZone` and `language`, whose absence means UTC and en-US. `TRANSFORM` of a new model is in its author's zone, and no longer in UTC.
+
+**Second look.** Read. A client that scores from another zone is [an open bug](input-of-predict-is-computed-in-the-clients-zone.md).

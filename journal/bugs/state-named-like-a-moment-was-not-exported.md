@@ -13,3 +13,5 @@
 **Fix.** `Model.optimizerState` names exactly what the optimizer keeps for the tables after `OVER`, and files and tables go by that. `w_moment2` under `momentum` was tried too. Only the script was seen to fail without the fix.
 
 **Cost.** A file of such a model from an older release lacks a tensor, and is refused.
+
+**Second look.** A table whose name is spelled in three cases had its moments in `optimizer_state` and nowhere else.

@@ -13,3 +13,5 @@
 **Fix.** A union of three or more has one rule, which divides by the number of ties. The test shows the old shares too, for a model without the new rule.
 
 **Cost.** `ModelDefinition` gains `evenTies`. Old models lack it, and keep their bits.
+
+**Second look.** Read, with its test; nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** The slicer's wrapper names all columns by position. Scoring, which finds unnamed features by position, refuses an input that has other unnamed columns.
 
 **Cost.** A large source is analysed once more for each scan.
+
+**Second look.** An unnamed feature of ad0d0f4c predicts and trains on as it did. The same fault had [come into the numbering of copies](unnamed-column-stopped-a-holdout-of-copies.md), and is mended there too.

@@ -13,3 +13,5 @@
 **Fix.** Every job's result is probed. A lost one is computed again or withheld. One that is out of reach is waited for, as long as a holdout's verdict would be, and then withheld. `ALTER MODEL PUBLISH` probes too.
 
 **Cost.** One round of questions to the holders at the end of each job. A timed job whose result is out of reach ends up to ten minutes late.
+
+**Second look.** Read, and the simulation's referee now excuses such a job only if it had to end and its result was probed in vain.

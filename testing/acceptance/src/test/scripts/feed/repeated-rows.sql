@@ -103,3 +103,12 @@ SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT cl
 SELECT count(*) AS scored FROM TABLE(predict('repeated_unnamed', TABLE(SELECT n * 5, claim * 2, n + 1 FROM claims WHERE n < 5)));
 > ERROR: The model finds its unnamed columns by their positions, and column 3 of the input is none of them; give it a name, with AS
 DROP MODEL repeated_unnamed;
+
+-- The copies of a row are numbered also if one of its columns has no name.
+CREATE MODEL repeated_nameless WITH (label = 'late', holdout = 0.3) AS SELECT n % 7, late FROM claims WHERE n < 1000;
+-- quiet
+TRAIN MODEL repeated_nameless TO VERSION 1;
+SELECT holdout_loss > 0 AS judged FROM repeated_nameless.versions WHERE version = 1;
+> judged
+> true
+DROP MODEL repeated_nameless;

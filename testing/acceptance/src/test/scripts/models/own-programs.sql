@@ -20,6 +20,22 @@ SELECT round(probabilities[2], 4) AS of_shares FROM TABLE(predict('own_shares', 
 DROP MODEL own_logits;
 DROP MODEL own_shares;
 
+-- Probabilities stay as they are also if they sum to 1 only for rows that can occur: one category, or shares of a whole.
+CREATE MODEL own_table WITH (label = 'y') AS SELECT n % 2 = 0 AS even, y FROM points USING RECURSIVE
+    w[i:0...] AS (concat(constant_blocks(3, 1, 0.1), constant_blocks(3, 1, 0.9))), z[i:1...] AS (matmul(features[i], w[i-1])) PREDICT z[i];
+CREATE MODEL own_blend WITH (label = 'y', standardize = false) AS SELECT ARRAY[a * a, 1 - a * a] AS shares, y FROM points USING RECURSIVE
+    w[i:0...] AS (constant_blocks(1, 2, 1)), z[i:1...] AS (features[i] * w[i-1]) PREDICT z[i];
+-- quiet
+TRAIN MODEL own_table TO VERSION 0;
+-- quiet
+TRAIN MODEL own_blend TO VERSION 0;
+SELECT round(t.probabilities[2], 4) AS of_a_table, round(b.probabilities[2], 4) AS of_a_blend
+FROM TABLE(predict('own_table', TABLE(SELECT true AS even))) t, TABLE(predict('own_blend', TABLE(SELECT ARRAY[0.25, 0.75] AS shares))) b;
+> of_a_table | of_a_blend
+> 0.9 | 0.75
+DROP MODEL own_table;
+DROP MODEL own_blend;
+
 -- State that is only named like a moment has its own table.
 CREATE MODEL own_state WITH (optimizer = 'momentum') AS SELECT a FROM points USING RECURSIVE
     w[0] AS (zero_blocks(1, 1)), input_moment1[0] AS (zero_blocks(1, 1)), w_moment2[0] AS (zero_blocks(1, 1)),

@@ -129,7 +129,7 @@ public final class Scorer {
 
     private boolean missesOneOnTrialRows() {
         boolean[] missed = {false};
-        run(forward(CHUNK_ROWS_MIN), new TrialRows(), result -> {
+        run(forward(CHUNK_ROWS_MIN), new TrialRows(encoding.features()), result -> {
             double[] values = new double[width];
             for (int row = 0; row < result.rows(); row++) {
                 copyRow(result, row, values);

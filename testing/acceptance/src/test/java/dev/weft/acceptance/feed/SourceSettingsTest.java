@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import io.trino.jdbc.TrinoConnection;
 import java.sql.SQLException;
 import java.util.List;
@@ -22,6 +23,28 @@ final class SourceSettingsTest {
     private static final String FEATURES = """
             hour(from_unixtime(epoch)) AS hour, format_datetime(day, 'EEE') AS weekday, current_user || current_schema AS who, y""";
     private static final String HOLDOUT = "hour(from_unixtime(epoch)) < 3";
+
+    @Test
+    @KnownBug(value = "input-of-predict-is-computed-in-the-clients-zone", failsWith = "the scores in another zone")
+    void aClientInAnotherZoneGetsTheAuthorsScoresForTheModelsOwnViewOrIsRefused() throws SQLException {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("scoring_zone")) {
+            TrinoConnection connection = sql.connection().unwrap(TrinoConnection.class);
+            connection.setTimeZoneId("Asia/Tokyo");
+            sql.execute(EVENTS);
+            sql.execute("CREATE VIEW hours AS SELECT hour(from_unixtime(epoch)) AS hour, y FROM events");
+            sql.execute("CREATE MODEL of_hours WITH (label = 'y') AS TABLE hours");
+            sql.execute("TRAIN MODEL of_hours TO VERSION 1");
+            String scores = "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('of_hours', TABLE(hours)))";
+            Object ofTheAuthor = sql.value(scores);
+
+            connection.setTimeZoneId("UTC");
+            try {
+                assertThat(sql.value(scores)).as("the scores in another zone").isEqualTo(ofTheAuthor);
+            } catch (Sql.Failure refusal) {
+                assertThat(refusal).hasMessageContaining("Asia/Tokyo");
+            }
+        }
+    }
 
     @Test
     void aSourceAndItsTransformKeepTheZoneAndLanguageOfTheirAuthor() throws SQLException {

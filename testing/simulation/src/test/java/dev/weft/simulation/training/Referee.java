@@ -69,6 +69,9 @@ final class Referee implements World.Witness {
     private final Map<List<Object>, Long> answeredAt = new HashMap<>();
     private final Set<String> destroyed = new HashSet<>();
 
+    /** For each version that has been probed, by its manifest, whether the latest probe found it readable. */
+    private final Map<FileRef, Boolean> foundReadable = new HashMap<>();
+
     Referee(World world) {
         this.world = world;
     }
@@ -94,6 +97,11 @@ final class Referee implements World.Witness {
     @Override
     public void answered(Server caller, String calleeId, long sentAt) {
         answeredAt.merge(List.of(caller, calleeId), sentAt, Math::max);
+    }
+
+    @Override
+    public void probed(FileRef manifest, boolean readable) {
+        foundReadable.put(manifest, readable);
     }
 
     @Override
@@ -222,8 +230,14 @@ final class Referee implements World.Witness {
             // The original may have been replaced since the statement chose it, so it is known by its manifest.
             Expected original = byManifest.get(version.manifest());
             world.check(
-                    Versions.all(before, model).isEmpty() && original.fingerprint.equals(version.fingerprint()),
+                    original.fingerprint.equals(version.fingerprint()),
                     "Promise 3: a clone has other bits than its original");
+            Optional<Long> best = version.trend().map(HoldoutTrend::bestVersion);
+            world.check(
+                    Versions.all(before, model).isEmpty()
+                            && version.number() == origin.version()
+                            && history.keySet().stream().allMatch(earlier -> best.equals(Optional.of(earlier))),
+                    "Promise 3: a clone starts with more than its original's version and the best before that");
             history.put(version.number(), original);
             return;
         }
@@ -282,8 +296,10 @@ final class Referee implements World.Witness {
                             > ToyValidator.loss(incumbent.get(), source)
                                     * (1 + model.options().publishing().margin()));
         }
-        // Also without a holdout, a result that is lost, or out of reach after a stop, is withheld.
-        boolean excused = eligible && (job.stopping() || !destroyed.isEmpty());
+        boolean mustEnd = job.stopping() || job.terms().deadline().isPresent();
+        boolean excused = judged
+                ? job.stopping() || !destroyed.isEmpty()
+                : eligible && mustEnd && couldNotBeRead(ending);
         world.check(
                 moved == ending.published()
                         && moved == ending.unpublishedBecause().isEmpty(),
@@ -294,12 +310,25 @@ final class Referee implements World.Witness {
                 "Promise 2: job %d is wrongly published or withheld: %s",
                 job.id(),
                 ending.unpublishedBecause());
+        world.check(
+                !moved || judged || foundReadable.containsKey(ending.version().orElseThrow().manifest()),
+                "Promise 2: job %d published a version that nobody had probed",
+                job.id());
         world.count(moved ? "published job" : worse ? "withheld job" : "unpublished job");
         if (ending.version()
                 .filter(last -> last.job() == job.id() && last.origin().isPresent())
                 .isPresent()) {
             world.count("restored best");
         }
+    }
+
+    /** Whether a result was probed in vain. If it is called lost, the file that is named must really be gone. */
+    private boolean couldNotBeRead(Job.Ending ending) {
+        FileRef result = ending.version().orElseThrow().manifest();
+        String reason = ending.unpublishedBecause().orElse("");
+        return !foundReadable.getOrDefault(result, true)
+                && (!reason.contains("has lost every copy")
+                        || filesOf(result).stream().filter(destroyed::contains).anyMatch(reason::contains));
     }
 
     private void checkCommit(Boot proposer, Snapshot before, Job job, Version version) {

@@ -163,10 +163,7 @@ final class SourceDatabase implements SourceEngine {
         Map<String, Long> rowsByNode = new HashMap<>();
         running.put(scan.id(), scan);
         try {
-            String whole = scan.task().numbersCopies()
-                    ? withCopiesNumbered(source.query().sql(), scan.task().columns())
-                    : source.query().sql();
-            for (String slice : slices(source, whole)) {
+            for (String slice : queriesOf(source, scan.task())) {
                 String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
                         .formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), slice);
                 counts(source, sql).forEach((node, rows) -> rowsByNode.merge(node, rows, Long::sum));
@@ -175,6 +172,21 @@ final class SourceDatabase implements SourceEngine {
         } finally {
             running.remove(scan.id());
         }
+    }
+
+    /**
+     * Returns queries that together give a task's rows. Copies are numbered within each slice, so that the numbering cannot make the
+     * slices worse. Only the columns that make rows copies are there to slice by, so all copies of a row are in one slice.
+     */
+    private List<String> queriesOf(FrozenQuery source, SourceScan.Task task) {
+        if (!task.numbersCopies()) {
+            return slices(source, source.query().sql());
+        }
+        String rows = "SELECT %s FROM (\n%s\n)"
+                .formatted(quoted(task.columns()), withColumnsNamed(source, source.query().sql()));
+        return slices(source, rows).stream()
+                .map(slice -> withCopiesNumbered(slice, task.columns()))
+                .toList();
     }
 
     private boolean isLarge(FrozenQuery source) {
@@ -196,16 +208,20 @@ final class SourceDatabase implements SourceEngine {
                 CROSS JOIN UNNEST(sequence(0, least("$last" - "$high" - "$middle", 9999))) AS low("$low")""".formatted(quoted(columns), quoted(SourceScan.COPY), rows);
     }
 
+    /** The same rows, in a form in which a query around them can name any column, also one that was given no name. */
+    private String withColumnsNamed(FrozenQuery source, String rows) {
+        List<String> names = translated(() -> queries().describe(statement(source, rows))).columns().stream()
+                .map(ColumnMetadata::getName)
+                .toList();
+        return "SELECT * FROM (\n%s\n) AS source(%s)".formatted(rows, quoted(names));
+    }
+
     private List<String> slices(FrozenQuery source, String rows) {
         if (!isLarge(source)) {
             return List.of(rows);
         }
-        // A slice's condition must be able to name any column, also one to which the query gave no name.
-        List<String> names = translated(() -> queries().describe(statement(source, rows))).columns().stream()
-                .map(ColumnMetadata::getName)
-                .toList();
         var slicer = new SourceSlicer(
-                "SELECT * FROM (\n%s\n) AS source(%s)".formatted(rows, quoted(names)),
+                withColumnsNamed(source, rows),
                 sql -> queries().estimate(statement(source, sql)),
                 queries().heldBytesMax());
         List<String> slices = translated(slicer::queries);

@@ -1,15 +1,26 @@
 package dev.weft.sql.models.input;
 
+import static io.trino.spi.type.BigintType.BIGINT;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.statistics.DoubleRange;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class SourceDatabaseTest {
@@ -26,14 +37,57 @@ final class SourceDatabaseTest {
                 .hasMessageContaining("ln()");
     }
 
+    /** The older release gave true for this condition where k is NULL. */
+    @Test
+    @KnownBug(value = "job-across-an-upgrade-mixes-mended-rows", failsWith = "Expecting code to raise a throwable")
+    void norIsOneWhoseRowsAMendedFaultOfTheEngineHasChanged() {
+        FrozenQuery mended = TODAYS.running(TODAYS.query().withSql("SELECT k IN (1, 2, NULL) AS x, y FROM t"));
+        FrozenQuery older = Json.read(Json.write(mended).replace(",\"portableMath\":true", ""), FrozenQuery.class);
+        assertThatThrownBy(() -> calling("sqrt").requireSameRows(older)).isInstanceOf(FeedException.class);
+    }
+
+    /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */
+    @Test
+    void theNumberingOfCopiesHasNoSayInHowASourceIsSliced() {
+        var description = new InternalQueries.Description(
+                List.of(new ColumnMetadata("k", BIGINT)), List.of(), List.of(), FrozenTables.NONE);
+        List<String> scans = new ArrayList<>();
+        SourceDatabase database = over((_, method, arguments) -> {
+            String sql = arguments == null ? "" : ((InternalQuery) arguments[0]).sql();
+            return switch (method.getName()) {
+                case "heldBytesMax" -> 100.0;
+                case "describe" -> description;
+                case "estimate" ->
+                    new QueryEstimate(
+                            0,
+                            sql.contains("GROUP BY") && !sql.contains("WHERE") ? 200 : 50,
+                            0,
+                            Map.of("k", new DoubleRange(0, 4)));
+                default -> {
+                    scans.add(sql);
+                    yield List.of();
+                }
+            };
+        });
+        String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
+        database.scan(
+                new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0),
+                new SourceScan("scan", new SourceScan.Validate(null, List.of("k"), true)));
+        assertThat(scans).singleElement().asString().contains(SourceScan.COPY);
+    }
+
     private static SourceDatabase calling(String function) {
         var description = new InternalQueries.Description(
                 List.of(), List.of(), List.of(new InternalQueries.FunctionUse(function, true)), FrozenTables.NONE);
+        return over((_, _, _) -> description);
+    }
+
+    private static SourceDatabase over(InvocationHandler engine) {
         var database = new SourceDatabase();
         database.connect((InternalQueries) Proxy.newProxyInstance(
                 InternalQueries.class.getClassLoader(),
                 new Class<?>[] {InternalQueries.class},
-                (_, _, _) -> description));
+                engine));
         return database;
     }
 }

@@ -8,8 +8,11 @@ import dev.weft.store.StoredFile;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Stand-ins through which the simulation watches the real code, and spares it what is slow. */
@@ -38,6 +41,13 @@ public final class Taps {
         StoredFile stored = store.writeManifest(lease, placement, manifest);
         World.current().witness.wroteManifest(stored.ref(), manifest);
         return stored;
+    }
+
+    public static Optional<String> whatIsLost(Version version, Store store) {
+        World.current().witness.probed(version.manifest(), false);
+        Optional<String> loss = DamageProbe.whatIsLost(version, store);
+        World.current().witness.probed(version.manifest(), loss.isEmpty());
+        return loss;
     }
 
     public static void info(Logger unused, String format, Object... arguments) {

@@ -30,6 +30,9 @@ public final class World extends SimulatedWorld {
 
         default void wroteManifest(FileRef file, Manifest manifest) {}
 
+        /** A node has begun to ask whether a version can be read, or has found that it can. */
+        default void probed(FileRef manifest, boolean foundReadable) {}
+
         /** A call that was sent at this time has been answered. */
         default void answered(Server caller, String calleeId, long sentAt) {}
     }

@@ -1,0 +1,15 @@
+# The numbering of copies made a large join's slices worse, and its job stalled for good
+
+- **Area:** models
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
+- **Test:** `SourceDatabaseTest.theNumberingOfCopiesHasNoSayInHowASourceIsSliced`
+
+**How it showed.** On two nodes of 1 GB, a model with a holdout over a join of 400,000 rows of 800 bytes was created, and ad0d0f4c trained it. Now each scan ran out of memory, and the job stayed stalled until it was stopped.
+
+**Cause.** The slicer was given the query that numbers the copies. Its estimates made it cut by `id % 5`, which it does not for the source alone, and one of those slices did not fit.
+
+**Fix.** The source is sliced as for any other scan, by one of the model's columns, and copies are numbered within each slice. The fault was seen on real nodes, where the model trains again; the test has a made-up engine, and was run only with the fix.
+
+**Cost.** The `GROUP BY` that counts the copies is not sliced for its own sake, so a very large one spills.

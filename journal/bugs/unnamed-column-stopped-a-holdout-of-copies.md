@@ -1,0 +1,15 @@
+# A model with a holdout, rows that repeat and a column without a name could not be trained
+
+- **Area:** models
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
+- **Test:** `feed/repeated-rows.sql`
+
+**How it showed.** `CREATE MODEL` accepted `SELECT c || 'x', k, y`, and `TRAIN` failed with "Column '_col0' cannot be resolved".
+
+**Cause.** The query that numbers the copies named the source's columns, and one had no name.
+
+**Fix.** It names them by position first, as the query of a slice does. The fault was seen with that statement, and the script was run only with the fix.
+
+**Cost.** Such a source is analysed once more for each scan.
