@@ -297,9 +297,8 @@ final class Referee implements World.Witness {
                                     * (1 + model.options().publishing().margin()));
         }
         boolean mustEnd = job.stopping() || job.terms().deadline().isPresent();
-        boolean excused = judged
-                ? job.stopping() || !destroyed.isEmpty()
-                : eligible && mustEnd && couldNotBeRead(ending);
+        boolean excused =
+                judged ? job.stopping() || !destroyed.isEmpty() : eligible && mustEnd && couldNotBeRead(ending);
         world.check(
                 moved == ending.published()
                         && moved == ending.unpublishedBecause().isEmpty(),
@@ -311,7 +310,10 @@ final class Referee implements World.Witness {
                 job.id(),
                 ending.unpublishedBecause());
         world.check(
-                !moved || judged || foundReadable.containsKey(ending.version().orElseThrow().manifest()),
+                !moved
+                        || judged
+                        || foundReadable.containsKey(
+                                ending.version().orElseThrow().manifest()),
                 "Promise 2: job %d published a version that nobody had probed",
                 job.id());
         world.count(moved ? "published job" : worse ? "withheld job" : "unpublished job");

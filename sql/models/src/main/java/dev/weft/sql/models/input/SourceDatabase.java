@@ -183,7 +183,9 @@ final class SourceDatabase implements SourceEngine {
             return slices(source, source.query().sql());
         }
         String rows = "SELECT %s FROM (\n%s\n)"
-                .formatted(quoted(task.columns()), withColumnsNamed(source, source.query().sql()));
+                .formatted(
+                        quoted(task.columns()),
+                        withColumnsNamed(source, source.query().sql()));
         return slices(source, rows).stream()
                 .map(slice -> withCopiesNumbered(slice, task.columns()))
                 .toList();

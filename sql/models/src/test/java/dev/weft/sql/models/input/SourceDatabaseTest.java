@@ -85,9 +85,7 @@ final class SourceDatabaseTest {
     private static SourceDatabase over(InvocationHandler engine) {
         var database = new SourceDatabase();
         database.connect((InternalQueries) Proxy.newProxyInstance(
-                InternalQueries.class.getClassLoader(),
-                new Class<?>[] {InternalQueries.class},
-                engine));
+                InternalQueries.class.getClassLoader(), new Class<?>[] {InternalQueries.class}, engine));
         return database;
     }
 }
