@@ -41,6 +41,7 @@ final class FullCatalogTest {
         ann.execute("INSERT INTO orders VALUES 1");
         ann.execute("CREATE OR REPLACE VIEW recent AS SELECT * FROM orders");
         for (Object model : eve.column("SELECT model FROM system.models")) {
+            eve.execute("STOP TRAINING " + model);
             eve.execute("DROP MODEL " + model);
         }
     }
@@ -64,16 +65,17 @@ final class FullCatalogTest {
                 "a run is skipped for want of room",
                 () -> eve.rows("SHOW SCHEDULES").toString().contains(REFUSAL));
         eve.execute("ALTER MODEL m DROP SCHEDULE");
-        eve.execute("STOP TRAINING m");
     }
 
+    /** Each model's checkpoints may take about a third of the catalog, and one user may have half. */
     @Test
     void withTheCheckpointsThatAJobWouldKeep() {
-        create("m", "keep_versions = 10000", 0);
+        String allNight = "TRAIN MODEL %s FOR INTERVAL '1' HOUR WITH (commit_every = 1, wait = false)";
+        create("other", "keep_versions = 7000", 0);
+        create("m", "keep_versions = 7000", 0);
+        eve.execute(allNight.formatted("other"));
 
-        assertThatThrownBy(
-                        () -> eve.execute("TRAIN MODEL m FOR INTERVAL '1' HOUR WITH (commit_every = 1, wait = false)"))
-                .hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> eve.execute(allNight.formatted("m"))).hasMessageContaining(REFUSAL);
         eve.execute("TRAIN MODEL m FOR 20 ITERATIONS WITH (commit_every = 1)");
         assertThat(eve.longValue("SELECT count(*) FROM m.versions")).isGreaterThanOrEqualTo(20);
     }
