@@ -13,7 +13,7 @@
 **Fix.** `Diagnosis` sorts every failure of a driver's command by its type, also when another node threw it. A fault of the cluster is waited out for ever. A refusal fails the job at once, as does a lost file of the source.
 Anything else is suspect, and so is a query that exceeds a limit by itself. The state machine fails the job at the fifth suspect failure without a commit, whether that was in opening, sampling, committing or a node's start.
 A failure counts only if all members were up before and after it, so that no job fails because nodes were down. The price is that a cluster with a dead member that nobody has drained goes on trying, and shows the error in `stalled_because`.
-A query that other queries crowd out is not counted either. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+A query that other queries crowd out is not counted either. On ad0d0f4c the reproduction fails, and so does `StuckWorkTest`: the jobs never end. The other tests were not run without the fix.
 
 **Cost.** None.
 

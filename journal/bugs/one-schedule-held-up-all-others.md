@@ -10,7 +10,7 @@
 
 **Cause.** One thread fired all schedules, one after another.
 
-**Fix.** `CronRunner` gives each time that comes a thread of its own. It interrupts that thread, which cancels the scan, when the schedule is dropped or replaced or the gateway loses the lead. A slow analysis, or any failure, likewise affects only its own schedule. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** `CronRunner` gives each time that comes a thread of its own. It interrupts that thread, which cancels the scan, when the schedule is dropped or replaced or the gateway loses the lead. A slow analysis, or any failure, likewise affects only its own schedule. On ad0d0f4c the reproduction fails, and so does `StuckWorkTest`: it lacks the column `late_because`, so the check of the other schedule is not reached.
 
 **Cost.** Schedules that are due together now check and count at the same time.
 

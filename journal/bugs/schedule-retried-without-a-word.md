@@ -11,7 +11,7 @@
 **Cause.** Every `ClusterException` counted as passing.
 
 **Fix.** A schedule uses the jobs' `Diagnosis`. A lost file, or a `TransactionTooLarge`, skips the run at once, and a source that exceeds a limit skips it the fifth time. A passing fault is tried again with pauses of up to 8 s, and after 5 s `late_because` says why.
-That is a column of its own, because `skipped_because` says that a time will never run. A reason is cut to 1,000 characters, so that it can always be recorded. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c. Only the reproduction has the job that is too large.
+That is a column of its own, because `skipped_because` says that a time will never run. A reason is cut to 1,000 characters, so that it can always be recorded. On ad0d0f4c the reproduction fails, and so does `StuckWorkTest`: the jobs never end, so the checks of the schedule are not reached. Only the reproduction has the job that is too large.
 
 **Cost.** `SHOW SCHEDULES` has a new last column, `late_because`. A schedule's record has the new field `lateBecause`, whose absence means that it is not late.
 
