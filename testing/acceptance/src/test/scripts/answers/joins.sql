@@ -51,3 +51,17 @@ SELECT l.name FROM (VALUES ('a', false)) l(name, joins) FULL JOIN (SELECT max(a)
 > name
 > a
 > NULL
+
+-- An outer column that a lateral subquery merely passes on is NULL there too for a row without a match.
+SELECT id, again, b FROM t LEFT JOIN LATERAL (SELECT t.a AS again, s.b FROM s WHERE s.a = t.id + 1 GROUP BY s.b) ON true ORDER BY 1;
+> id | again | b
+> 1 | 5 | NULL
+> 2 | NULL | NULL
+SELECT id, again FROM t LEFT JOIN LATERAL (SELECT t.a AS again FROM UNNEST(IF(id = 1, ARRAY[7], ARRAY[]))) ON true ORDER BY 1;
+> id | again
+> 1 | 5
+> 2 | NULL
+SELECT id, (SELECT t.a FROM UNNEST(IF(id = 1, ARRAY[7], ARRAY[]))) AS again, (SELECT t.a) AS always FROM t ORDER BY 1;
+> id | again | always
+> 1 | 5 | 5
+> 2 | NULL | 0

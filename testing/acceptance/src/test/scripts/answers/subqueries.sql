@@ -74,3 +74,23 @@ SELECT id FROM numbers ORDER BY id;
 > id
 > 1
 > 3
+
+-- A NaN of the type NUMBER does not hide the subquery's other values from ANY.
+SELECT id, n < ANY (VALUES NUMBER 'NaN', NUMBER '1') AS below, n >= ANY (VALUES NUMBER 'NaN', NUMBER '1') AS not_below,
+    n < ANY (SELECT NUMBER '1' WHERE false) AS below_none
+FROM (VALUES (1, NUMBER '0'), (2, NUMBER '1'), (3, NUMBER 'NaN'), (4, NULL)) x(id, n) ORDER BY id;
+> id | below | not_below | below_none
+> 1 | true | false | false
+> 2 | false | true | false
+> 3 | false | false | false
+> 4 | NULL | NULL | false
+
+-- Arrays are compared also with the elements of a column of the same row.
+SELECT id, v >= ALL (SELECT w FROM UNNEST(others) o(w)) AS greatest, v NOT IN (SELECT w FROM UNNEST(others) o(w)) AS absent
+FROM (VALUES (1, ARRAY[2], ARRAY[ARRAY[1], ARRAY[2]]), (2, ARRAY[2], ARRAY[ARRAY[3], NULL]), (3, ARRAY[2], ARRAY[ARRAY[1], NULL]), (4, NULL, ARRAY[])) x(id, v, others)
+ORDER BY id;
+> id | greatest | absent
+> 1 | true | false
+> 2 | false | NULL
+> 3 | NULL | NULL
+> 4 | true | true

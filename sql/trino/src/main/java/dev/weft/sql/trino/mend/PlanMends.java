@@ -11,20 +11,24 @@ import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.iterative.Rule;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.CorrelatedJoinNode;
+import io.trino.sql.planner.plan.EnforceSingleRowNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Mends the rules by which Trino rearranges joins and aggregations. */
 public final class PlanMends {
@@ -86,6 +90,43 @@ public final class PlanMends {
                                 : IrExpressions.ifExpression(matched.toSymbolReference(), value)));
         return Rule.Result.ofPlanNode(
                 new ProjectNode(projection.getId(), nodes.grouped(marked, keys, Map.of()), columns.build()));
+    }
+
+    /**
+     * Trino takes a column of a subquery that merely repeats one of the outer query for that very column. But where the
+     * subquery has no row, its columns are NULL. A cast to its own type keeps such a column apart, and is removed later.
+     */
+    @Mend("sql/planner/optimizations/UnaliasSymbolReferences$Visitor.visitCorrelatedJoin")
+    public static Object keepRepeatedColumnsApart(
+            MethodHandle original, Object visitor, CorrelatedJoinNode lateral, Object context) throws Throwable {
+        PlanNode subquery = lateral.getSubquery();
+        PlanNode apart =
+                withOwnColumns(subquery, Set.copyOf(subquery.getOutputSymbols()), lateral.getType() != JoinType.INNER);
+        return original.invoke(
+                visitor, (CorrelatedJoinNode) lateral.replaceChildren(List.of(lateral.getInput(), apart)), context);
+    }
+
+    /** @param padded whether NULLs take the place of the node's rows if it has none */
+    private static PlanNode withOwnColumns(PlanNode node, Set<Symbol> results, boolean padded) {
+        if (node.getSources().size() != 1) {
+            return node;
+        }
+        PlanNode source = node.getSources().getFirst();
+        if (!(node instanceof ProjectNode projection)) {
+            PlanNode apart = withOwnColumns(source, results, padded || node instanceof EnforceSingleRowNode);
+            return apart == source ? node : node.replaceChildren(List.of(apart));
+        }
+        Set<Symbol> passedOn = new HashSet<>();
+        Assignments.Builder columns = Assignments.builder();
+        projection.getAssignments().forEach((column, value) -> {
+            boolean repeats = results.contains(column) && value instanceof Reference;
+            boolean isOuter = repeats && !source.getOutputSymbols().contains(Symbol.from(value));
+            if (repeats && !isOuter) {
+                passedOn.add(Symbol.from(value));
+            }
+            columns.put(column, padded && isOuter ? new Cast(value, value.type()) : value);
+        });
+        return new ProjectNode(projection.getId(), withOwnColumns(source, passedOn, padded), columns.build());
     }
 
     /** The rule drops a side of one row whose columns are not used. In a full join with a condition, that row may stay without a match. */

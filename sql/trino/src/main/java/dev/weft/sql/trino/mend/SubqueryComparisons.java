@@ -8,9 +8,8 @@ import static io.trino.sql.ir.Booleans.NULL_BOOLEAN;
 import static io.trino.sql.ir.Booleans.TRUE;
 
 import io.trino.metadata.Metadata;
-import io.trino.spi.StandardErrorCode;
-import io.trino.spi.TrinoException;
 import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.NumberType;
 import io.trino.spi.type.Type;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.ir.Array;
@@ -28,6 +27,7 @@ import io.trino.sql.ir.Row;
 import io.trino.sql.ir.WhenClause;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolAllocator;
+import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.iterative.Lookup;
 import io.trino.sql.planner.optimizations.PlanNodeDecorrelator;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
@@ -134,22 +134,21 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                 Expression test = compare(operator, comparison.value(), comparison.reference());
                 return byAllPairs(apply, all ? IrExpressions.not(metadata, test) : test, all);
             }
+            boolean greater =
+                    operator == ComparisonOperator.GREATER_THAN || operator == ComparisonOperator.GREATER_THAN_OR_EQUAL;
+            Function<ApplyNode, PlanNode> ranked = inner -> byRanks(
+                    inner,
+                    comparison.value(),
+                    comparison.reference(),
+                    greater ? -1 : 1,
+                    (value, listed) ->
+                            new QuantifiedComparison(comparison.operator(), comparison.quantifier(), value, listed));
             if (!all) {
-                return apply;
+                // The greatest of doubles or reals passes over a NaN, but that of NUMBERs is the NaN.
+                return type instanceof NumberType ? ranked.apply(apply) : apply;
             }
             if (Equality.hasNaN(type)) {
-                boolean greater = operator == ComparisonOperator.GREATER_THAN
-                        || operator == ComparisonOperator.GREATER_THAN_OR_EQUAL;
-                return unknownForNull(
-                        apply,
-                        comparison.value(),
-                        inner -> byRanks(
-                                inner,
-                                comparison.value(),
-                                comparison.reference(),
-                                greater ? -1 : 1,
-                                (value, listed) -> new QuantifiedComparison(
-                                        comparison.operator(), Quantifier.ALL, value, listed)));
+                return unknownForNull(apply, comparison.value(), ranked);
             }
             return operator == ComparisonOperator.EQUAL
                     ? unknownForNull(apply, comparison.value(), inner -> inner)
@@ -222,7 +221,7 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                     new Row(List.of(new Constant(BIGINT, rankOfNaN), zero)));
         }
 
-        /** Tests each row against each of the subquery's. Trino says that it is unsupported if the correlation stays. */
+        /** Tests each row against each of the subquery's. */
         private PlanNode byAllPairs(ApplyNode apply, Expression test, boolean negated) {
             Symbol id = symbols.newSymbol("unique", BIGINT);
             return new PlanNodeDecorrelator(planner, symbols, Lookup.noLookup())
@@ -237,10 +236,42 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                                     subquery.getCorrelatedPredicates().orElse(TRUE)),
                             test,
                             negated))
-                    .orElseThrow(
-                            () -> new TrinoException(
-                                    StandardErrorCode.NOT_SUPPORTED,
-                                    "A comparison of rows or arrays with this correlated subquery is not supported; use EXISTS"));
+                    .orElseGet(() -> byLateralAggregation(apply, test, negated));
+        }
+
+        /** Trino can plan this over an {@code UNNEST} of the row's own array. Otherwise it says that it is unsupported. */
+        private PlanNode byLateralAggregation(ApplyNode apply, Expression test, boolean negated) {
+            Symbol holds = symbols.newSymbol("holds", BOOLEAN);
+            Symbol unknown = symbols.newSymbol("unknown", BOOLEAN);
+            PlanNode tested = nodes.with(
+                    nodes.with(apply.getSubquery(), holds, test), unknown, new IsNull(holds.toSymbolReference()));
+            Symbol anyHolds = symbols.newSymbol("any_holds", BOOLEAN);
+            Symbol anyUnknown = symbols.newSymbol("any_unknown", BOOLEAN);
+            Map<Symbol, Aggregation> aggregates = new LinkedHashMap<>();
+            aggregates.put(anyHolds, aggregate("bool_or", holds));
+            aggregates.put(anyUnknown, aggregate("bool_or", unknown));
+            Set<Symbol> used = SymbolsExtractor.extractUnique(test);
+            List<Symbol> columns = apply.getInput().getOutputSymbols();
+            PlanNode lateral = new CorrelatedJoinNode(
+                    apply.getId(),
+                    apply.getInput(),
+                    nodes.grouped(tested, List.of(), aggregates),
+                    columns.stream()
+                            .filter(column -> used.contains(column)
+                                    || apply.getCorrelation().contains(column))
+                            .toList(),
+                    JoinType.INNER,
+                    TRUE,
+                    apply.getOriginSubquery());
+            return nodes.projected(lateral, columns, resultOf(apply), answer(anyHolds, anyUnknown, negated));
+        }
+
+        private static Expression answer(Symbol holds, Symbol unknownOtherwise, boolean negated) {
+            return new Case(
+                    List.of(
+                            new WhenClause(holds.toSymbolReference(), negated ? FALSE : TRUE),
+                            new WhenClause(unknownOtherwise.toSymbolReference(), NULL_BOOLEAN)),
+                    negated ? TRUE : FALSE);
         }
 
         /** Two values without NULLs need to meet only if their hashes are equal. */
@@ -304,13 +335,7 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
                     columns.put(column, carried.toSymbolReference());
                 }
             }
-            columns.put(
-                    resultOf(apply),
-                    new Case(
-                            List.of(
-                                    new WhenClause(anyHolds.toSymbolReference(), negated ? FALSE : TRUE),
-                                    new WhenClause(anyPaired.toSymbolReference(), NULL_BOOLEAN)),
-                            negated ? TRUE : FALSE));
+            columns.put(resultOf(apply), answer(anyHolds, anyPaired, negated));
             return new ProjectNode(
                     apply.getId(), nodes.grouped(nodes.with(notFalse, holds, test), keys, aggregates), columns.build());
         }

@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -107,7 +108,7 @@ public final class WriteOutcomes {
     public ConnectorMetadata witnessingAttached(ConnectorMetadata metadata) {
         return aroundCommits(metadata, (session, commit) -> {
             Witness witness = new Witness(session.getQueryId(), session.getUser());
-            witness.awaitClient(catalog.latest());
+            witness.awaitClientWithoutFence();
             witness.progress.begin();
             try {
                 Object result = commit.call();
@@ -190,6 +191,19 @@ public final class WriteOutcomes {
                     Thread.currentThread().interrupt();
                     throw ended();
                 }
+            }
+        }
+
+        /** A commit outside the catalog cannot require that the fence is unchanged, so we look at the fence last. */
+        void awaitClientWithoutFence() {
+            Snapshot seen = catalog.latest();
+            try {
+                do {
+                    awaitClient(seen);
+                    seen = catalog.snapshot();
+                } while (!listensSince(SettleWrites.revision(seen, user)));
+            } catch (CatalogUnavailable e) {
+                throw WeftError.ofCommand(e);
             }
         }
 

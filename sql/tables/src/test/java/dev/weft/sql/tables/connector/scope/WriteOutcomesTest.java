@@ -8,9 +8,15 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.knownbugs.KnownBug;
+import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -26,6 +32,7 @@ final class WriteOutcomesTest {
     private final Catalog catalog = new MemoryCluster().addNode().catalog();
     private final Semaphore looksAtClock = new Semaphore(0);
     private volatile long nowNanos;
+    private boolean stored;
     private final WriteOutcomes outcomes = new WriteOutcomes(catalog, () -> {
         looksAtClock.release();
         return nowNanos;
@@ -82,6 +89,62 @@ final class WriteOutcomesTest {
         new SettleWrites(catalog).settle(ANN);
 
         assertThat(catalog.commit(sent).committed()).isFalse();
+    }
+
+    @Test
+    void aWriteToAnAttachedCatalogDoesNotBeginAfterASettlingThatItsGatewayHasMissed() {
+        Snapshot stale = catalog.snapshot();
+        Catalog lagging = Reflection.newProxy(
+                Catalog.class,
+                (_, method, arguments) ->
+                        method.getName().equals("latest") ? stale : Overlay.call(catalog, method, arguments));
+        WriteOutcomes behind = new WriteOutcomes(lagging, () -> 0);
+        behind.replied(ANN, "first");
+        behind.asked(ANN, "first");
+        new SettleWrites(catalog).settle(ANN);
+        ConnectorMetadata attached = behind.witnessingAttached(storage(() -> {}));
+
+        assertThatThrownBy(() -> ScopedValue.where(LongWait.LISTENER, () -> behind.ruleOutCommit(ANN))
+                        .run(() -> attached.dropSchema(SESSION, "lake", false)))
+                .hasMessage("The statement has ended");
+        assertThat(stored).isFalse();
+    }
+
+    @Test
+    void aWriteToAnAttachedCatalogDoesNotBeginAfterASettlingDuringItsWait() {
+        nowNanos += ClientPresence.SILENCE_MAX.toNanos();
+        ConnectorMetadata attached = outcomes.witnessingAttached(storage(() -> {}));
+        Iterator<Runnable> duringWaits = List.<Runnable>of(
+                        () -> {
+                            new SettleWrites(catalog).settle(ANN);
+                            // A gateway that was paused reads this only now.
+                            outcomes.asked(ANN, "second");
+                        },
+                        () -> outcomes.ruleOutCommit(ANN))
+                .iterator();
+
+        assertThatThrownBy(() -> ScopedValue.where(LongWait.LISTENER, () -> duringWaits.next().run())
+                        .run(() -> attached.dropSchema(SESSION, "lake", false)))
+                .hasMessage("The statement has ended");
+        assertThat(stored).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "attached-commit-outlives-the-settling", failsWith = "a change after SETTLE WRITES")
+    void aCommitThatIsOnItsWayToAnAttachedCatalogIsFencedOff() {
+        outcomes.witnessingAttached(storage(() -> new SettleWrites(catalog).settle(ANN)))
+                .dropSchema(SESSION, "lake", false);
+
+        assertThat(stored).as("a change after SETTLE WRITES").isFalse();
+    }
+
+    /** The connector of an attached catalog, whose every change reaches its storage only after something else has happened. */
+    private ConnectorMetadata storage(Runnable meanwhile) {
+        return Reflection.newProxy(ConnectorMetadata.class, (_, _, _) -> {
+            meanwhile.run();
+            stored = true;
+            return null;
+        });
     }
 
     /** Starts a write, and returns when it has found more than once that it must wait. */
