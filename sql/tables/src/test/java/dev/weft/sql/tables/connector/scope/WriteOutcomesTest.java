@@ -123,7 +123,8 @@ final class WriteOutcomesTest {
                         () -> outcomes.ruleOutCommit(ANN))
                 .iterator();
 
-        assertThatThrownBy(() -> ScopedValue.where(LongWait.LISTENER, () -> duringWaits.next().run())
+        assertThatThrownBy(() -> ScopedValue.where(
+                                LongWait.LISTENER, () -> duringWaits.next().run())
                         .run(() -> attached.dropSchema(SESSION, "lake", false)))
                 .hasMessage("The statement has ended");
         assertThat(stored).isFalse();
