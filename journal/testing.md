@@ -93,6 +93,8 @@ the change was **weaker than it needed to be, and is repaired**: it excused any 
 if it was stopped or timed, its result's last probe failed, and a file that it calls lost is one of that result's and really gone. No such job may publish a version that was never probed. A clone's only other version must be its best.
 120 schedules of each kind pass, and every planted bug is still caught.
 
+`RetryAdviceTest` was rewritten when `WriteOutcomes` began to witness real commits. It is **stricter**: each old assertion is still there, now over a transaction in a catalog rather than a call that only marked one, five more kinds of error must become `OUTCOME_UNKNOWN`, and a refused write must leave no row. Its case of a conflict now needs a commit that really failed, where the old one let any error outside a list pass, which was the bug.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

@@ -13,3 +13,5 @@
 **Fix.** Only `=` and `IN` over rows and arrays become ranges, and a negated order stays as it is written. The wrong answers were seen by hand before the fix, with the same conditions as the script's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Other comparisons of rows and arrays no longer let a scan of an attached table skip anything.
+
+**Second look.** The cures were read, and `=`, `<>`, `<` and `>=` over arrays with NaN were checked against their `ANY` and `ALL` by running. Nothing was found.

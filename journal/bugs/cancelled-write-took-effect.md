@@ -14,3 +14,5 @@
 An error that a command raises itself after its commit, such as that of a failed job, stays as it is. The JDBC driver never reads the answer to a cancellation, so the shell and the console say that a cancelled write may have taken effect. The shell's and the console's wording has no test of its own.
 
 **Cost.** A `TRAIN` that is killed or times out while it waits for its job now fails with `OUTCOME_UNKNOWN`, whose message names the first error.
+
+**Second look.** `WriteOutcomes`, `RetryAdvice` and the callers of `Catalog.update` and `Catalog.commit` were read, and no statement's commit was found that passes no witness. No further cancellation was run.

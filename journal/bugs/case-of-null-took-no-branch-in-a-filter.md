@@ -13,3 +13,5 @@
 **Fix.** The rule skips such a `CASE`. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The cure was only read; it switches the rule off for that case and nothing else.

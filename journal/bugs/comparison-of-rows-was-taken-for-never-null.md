@@ -13,3 +13,5 @@
 **Fix.** `=` and `IN` over rows, arrays and maps may now be NULL. `TableSink` also refuses a NULL for a `NOT NULL` column, whatever the plan did. `TableSinkTest` was not run without that check. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `optimize` fails on a table into which the old fault has put such a NULL, until those rows are updated or deleted.
+
+**Second look.** Comparisons of rows, arrays and maps with NULLs were run in projections, `nullif`, joins and `EXISTS`, and were right.

@@ -13,3 +13,5 @@
 **Fix.** Only constants stay in the compiled list, and other items are compared with `=`. The other generators that use such variables were read: those of rows, arrays, fields and names reserve theirs first. The wrong answers were seen by hand before the fix. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None that was noticed.
+
+**Second look.** Lists were run with `TRY`, lambdas, nested lists, a failing item and 600 computed items, and in a join and a routine. All were right, and none that the unfixed build accepted is refused.

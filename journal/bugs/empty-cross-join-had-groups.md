@@ -13,3 +13,5 @@
 **Fix.** Only an aggregation that has keys is pushed. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** An aggregation over a join without keys runs after the join.
+
+**Second look.** The cure was only read, and nothing was found.

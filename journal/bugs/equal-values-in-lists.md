@@ -13,3 +13,5 @@
 **Fix.** Such lists are compared with `=`, and the rule skips types that can hold a NaN. For subqueries, `SubqueryComparisons` ranks NaN so that no comparison with it holds. The caveat in docs/tables.md is gone. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `NOT IN` and `ALL` over a subquery of doubles compare small rows instead of numbers.
+
+**Second look.** `IN`, `ANY` and `ALL` were run against the single comparisons for doubles, reals, NUMBERs and times with zones, with correlated and empty subqueries. That found [a NaN of NUMBER under ANY](nan-of-number-hid-values-from-any.md).

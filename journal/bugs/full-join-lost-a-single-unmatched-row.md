@@ -13,3 +13,5 @@
 **Fix.** The rule skips a full join that has a condition. Its cases for the other kinds of join were read, and are right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Full and right joins of a single row were run with a false condition and with an empty other side, and were right.

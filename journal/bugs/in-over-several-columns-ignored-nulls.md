@@ -14,3 +14,5 @@
 values without NULLs meet by their hash, and the others meet all. The script also tries arrays, a correlated subquery, `= ALL`, `<> ANY`, an empty subquery, and a column that cannot be grouped by. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `NOT IN` over rows is a join and an aggregation instead of a semi-join, and each row that has a NULL field is compared with the whole other side. `ALL` and `ANY` over rows or arrays compare all pairs. Neither was timed.
+
+**Second look.** It was run for rows, arrays and maps, in a view, `DELETE` and `MERGE` on three nodes, and in about forty shapes of subquery beside the unfixed build. No answer was wrong, but [one shape had become refused](arrays-compared-with-an-unnest-were-refused.md).

@@ -13,3 +13,5 @@
 **Fix.** No filter is made over a cast from CHAR. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** The keys of such a join no longer let its scan skip files.
+
+**Second look.** The cure was read, and an `IN` of CHAR among VARCHARs and comparisons of a cast to CHAR with a constant were run, and were right.

@@ -13,3 +13,5 @@
 **Fix.** The rule is switched off. The script also tries a path from a column. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such an expression builds the array of JSON values first.
+
+**Second look.** The cure was only read; it switches the rule off.

@@ -13,3 +13,5 @@
 **Fix.** The cast fails if the product overflows. The script tries `INSERT`, `UPDATE`, `MERGE`, `TRY_CAST`, a negative value and an array. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** One more multiplication in such a cast. Values that were stored wrongly stay as they are.
+
+**Second look.** Casts from bigint and to wide decimals, a product and a sum were run with the same value, and each was right or failed as it should.

@@ -13,3 +13,5 @@
 **Fix.** The first rule skips a join without keys, also a right join. The plan of the second marks its matches, and gives other rows NULL. The rule for subqueries with aggregates applies only to inner joins, and is right. A lateral `DISTINCT` of an outer column, which failed with an internal error, is now refused as an unsupported correlation. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None that was noticed.
+
+**Second look.** About thirty lateral and scalar subqueries were run. That found [an outer column that kept its value](lateral-join-repeated-an-outer-column-without-a-match.md).

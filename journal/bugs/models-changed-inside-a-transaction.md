@@ -13,3 +13,5 @@
 **Fix.** `CommandFunction` refuses a command inside a transaction unless the command says that it only reads, so a new command is refused by default. Those that read get the transaction's scope. The test also tries `STOP TRAINING`, `EXPLAIN ANALYZE TRAIN`, `DROP MODEL`, `UNDRAIN NODE` and `SHOW CREATE MODEL`.
 
 **Cost.** A JDBC program with auto-commit off can no longer send `CREATE MODEL`, `TRAIN`, `STOP TRAINING` or `DRAIN NODE`.
+
+**Second look.** `CLONE`, `GRANT`, `DROP CATALOG`, `SETTLE WRITES`, and `TRAIN` and `DROP MODEL` through `EXECUTE IMMEDIATE`, were run inside a transaction, and all were refused. `EXPLAIN TRAIN`, `SHOW` and `predict` still work there.

@@ -13,3 +13,5 @@
 **Fix.** `WindowSums` replaces the six accumulators with ones that keep the sum exactly, and round it once. To add each frame up anew would have been simpler, but takes the square of the rows for wide frames. A sum of bigints that does not fit fails. The script also tries REAL, NaN, infinity and a shrinking frame. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** A few more additions for each row, which were not timed. A window sum of doubles can differ from before in its last bits, since it is now the nearest double.
+
+**Second look.** The accumulators were read, and frames were run with an overflow to infinity that then leaves, with NaN and with `DISTINCT`. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `SubqueryComparisons` makes the answer unknown for a NULL unless the subquery is empty. The script also tries a correlated and an empty subquery. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** `<> ANY` and `= ALL` were run against the single comparisons for seven types, with correlated and empty subqueries, and in a view. All were right.

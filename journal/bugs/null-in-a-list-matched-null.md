@@ -13,3 +13,5 @@
 **Fix.** The rule skips a list that has a NULL. Since the cure is in the rule itself, it also covers a NULL that comes from folding and ORs that become a list, which the script tries, with dates and decimals. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such a list is no longer a range. Each node starts a second Java agent, which puts all these cures in place.
+
+**Second look.** Such lists were run in `MERGE`, in a lambda and in a model's `TRANSFORM`, and were right.

@@ -13,3 +13,5 @@
 **Fix.** A lambda captures only what is free in it, and a copy renames the name too. The script also tries nested lambdas and a routine. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The cures were read, and `nullif`, simple `CASE`s and lists were run inside each other and inside lambdas. Nothing was found.

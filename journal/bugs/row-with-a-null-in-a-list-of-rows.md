@@ -13,3 +13,5 @@
 **Fix.** Such a value is compared with each item. The constants go into an array for `contains`, which now answers NULL where it used to fail, so that long lists still compile. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Each row that holds a NULL is compared with the whole list. `contains` over rows or arrays with NULLs gives an answer instead of an error.
+
+**Second look.** Lists of 3,000 rows, of maps, and of rows with NaN were run, also in a lambda, in `TRANSFORM` and over 300,000 rows on three nodes. All were right.

@@ -13,3 +13,5 @@
 **Fix.** For an expression that captures or names values, we list the uses of the columns ourselves. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Parts of such an expression are not pushed into an attached table.
+
+**Second look.** Simple `CASE`s with columns, `TRY` and lambdas after `WHEN` were run above a scan and in a join's condition, and were right.

@@ -13,3 +13,5 @@
 **Fix.** A simple `CASE` is compiled as a searched one over a name for its operand, which has a flag of its own. The script's query was seen to go wrong by hand before the fix. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None that was noticed.
+
+**Second look.** It was run nested, with `BETWEEN` and `IN` after `WHEN`, with 900 branches, in a routine and in `TRANSFORM`. All were right, and none that the unfixed build accepted is refused.

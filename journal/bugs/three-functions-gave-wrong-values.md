@@ -13,3 +13,5 @@
 **Fix.** Each has a cure of its own. The script also tries nine digits, escapes, CHAR, and NULL elements. The casts to a time with a zone were read, and use a modulus. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `LIKE` with a character beyond the basic plane in its pattern uses a slower matcher.
+
+**Second look.** Times that round over midnight or have twelve digits, and `LIKE` with escapes and on CHAR, were run, and were right.

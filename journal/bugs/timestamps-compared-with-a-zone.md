@@ -13,3 +13,5 @@
 **Fix.** The cast stays on the column if it rounds, or if the constant is within the length of a change of the clocks from that change. This replaces the earlier rewrite. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such a comparison does not let a scan skip files.
+
+**Second look.** Nine kinds of comparison with a constant were run against the same with a column, around both changes of the clocks in Berlin and for casts among dates and numbers. They agreed.

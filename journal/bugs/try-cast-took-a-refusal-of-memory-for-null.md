@@ -13,3 +13,5 @@
 **Fix.** Every exception that a checkpoint or the guard throws, a cancellation too, is remembered in `Stops`. It is thrown again after `TRY`, `TRY_CAST`, the three JSON functions and each cast from JSON, however they end, and once more at the end of a split's turn, whoever caught it. A refusal while a statement or a task is planned also fails it from outside, because the planner catches a constant's failure and tries again: one such statement filled the heap about ten times over. Without the fix the test failed for `TRY_CAST`; its case for `TRY` passed there.
 
 **Cost.** Two accesses to a thread's variable for each call of `TRY` or of a cast from JSON.
+
+**Second look.** `Stops`, `GuardedFunctions` and `HeapGuard` were read, and no way was found for a refusal to end as a value. No heap was filled anew.

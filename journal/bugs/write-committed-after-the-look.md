@@ -16,3 +16,5 @@ client has answered a reply that was made after the key last changed. No clock i
 An attached catalog commits in its own storage, so there only a commit that has not begun is held back, as docs/tables.md says. The tests use the new statement, so they were not run on the old build.
 
 **Cost.** A new statement, and one small key `settled/<user>` for each user who sends it. A client that asks less often than every eight seconds has its commit delayed to its next request, and one that never asks again no longer commits.
+
+**Second look.** A gateway was paused with ten writes under way, eight times, and no row appeared after the settling and the look; `weft load`, a long `INSERT` and a client that asked every nine seconds all committed. Reading found [a gap for attached catalogs](attached-commit-began-after-the-settling.md), of which [a part stays open](attached-commit-outlives-the-settling.md).

@@ -13,3 +13,5 @@
 **Fix.** The comparison then stays as it is written. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Years of timestamps and very small years were run, and were right. `date_trunc` had [a like fault](truncated-time-compared-with-the-last-year.md).

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
+import com.google.common.math.LongMath;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
@@ -13,6 +14,7 @@ import io.trino.spi.expression.Variable;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
+import io.trino.spi.type.DateType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
@@ -189,6 +191,18 @@ public final class ExpressionMends {
         } catch (ArithmeticException | DateTimeException _) {
             return Optional.empty();
         }
+    }
+
+    /** The last year that a type can hold ends early, and so may its last month, day or hour. The sum would overflow. */
+    @Mend("sql/planner/iterative/rule/UnwrapDateTruncInComparison$Visitor.calculateRangeEndInclusive")
+    public static Object endOfPeriod(MethodHandle original, Object visitor, Object start, Type type, Object unit)
+            throws Throwable {
+        Object end = original.invoke(visitor, start, type, unit);
+        if (type instanceof TimestampType timestamp && end instanceof Long micros && micros < (long) start) {
+            long step = LongMath.pow(10, TimestampType.MAX_SHORT_PRECISION - timestamp.getPrecision());
+            return Long.MAX_VALUE / step * step;
+        }
+        return type instanceof DateType ? (Object) Math.min((long) end, Integer.MAX_VALUE) : end;
     }
 
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */

@@ -1,0 +1,15 @@
+# date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** `date_trunc('year', ts) <= TIMESTAMP '294247-01-02 00:00:00'` was false for every row, and the like with `DATE '5881580-07-11'` failed with an internal error. Both were seen by hand before the fix. It is a cousin of [a year compared with a large number](year-compared-with-a-large-number-failed.md).
+
+**Cause.** A rule turns the comparison into one with the end of the constant's year, which lies beyond the type.
+
+**Fix.** The period ends with the type's greatest value. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.
