@@ -18,3 +18,4 @@ An attached catalog commits in its own storage, so there only a commit that has 
 **Cost.** A new statement, and one small key `settled/<user>` for each user who sends it. A client that asks less often than every eight seconds has its commit delayed to its next request, and one that never asks again no longer commits.
 
 **Second look.** A gateway was paused with ten writes under way, eight times, and no row appeared after the settling and the look; `weft load`, a long `INSERT` and a client that asked every nine seconds all committed. Reading found [a gap for attached catalogs](attached-commit-began-after-the-settling.md), of which [a part stays open](attached-commit-outlives-the-settling.md).
+In the later rounds no further write to that table ended on that gateway within its two seconds. By the code, a write that is fenced off in the midst of its commit waits for its client with its table's turn, so that each other write to that table through that gateway waits 30 seconds, for up to two minutes. That cause was not confirmed.
