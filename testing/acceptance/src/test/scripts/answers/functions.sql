@@ -54,7 +54,7 @@ SELECT year(landed) < 99999999999 AS far, year(landed) < 9999999 AS nearer FROM 
 -- The last year of a type has no end, which must not matter to a comparison with it.
 SELECT date_trunc('year', CAST(landed AS timestamp(3))) <= TIMESTAMP '294247-01-02 00:00:00' AS by_millis,
     date_trunc('year', CAST(landed AS timestamp(9))) <= TIMESTAMP '294247-01-02 00:00:00' AS by_nanos,
-    date_trunc('year', CAST(landed AS date)) < DATE '5881580-07-11' AS by_days
+    date_trunc('year', date_add('day', 1, CAST(landed AS date))) < DATE '5881580-07-11' AS by_days
 FROM t;
 > by_millis | by_nanos | by_days
 > true | true | true
