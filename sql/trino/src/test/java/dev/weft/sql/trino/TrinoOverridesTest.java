@@ -130,7 +130,9 @@ final class TrinoOverridesTest {
 
     @Test
     void thePageListsAllThatOurCodeReplacesOrReachesInto() throws IOException {
-        List<String> parts = Stream.concat(rows("Replaced parts").stream(), rows("Replaced on workers").stream())
+        List<String> parts = Stream.of(
+                        rows("Replaced parts"), rows("Replaced on workers"), rows("Replaced where passwords are asked"))
+                .flatMap(List::stream)
                 .map(row -> row.get(0).replaceFirst(".*/", ""))
                 .toList();
         String fields = rows("Private fields").stream()
