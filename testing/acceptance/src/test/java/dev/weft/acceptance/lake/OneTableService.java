@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.weft.harness.Command;
 import dev.weft.harness.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,9 +12,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** As much of Iceberg's REST catalog as it takes to read one table on S3, which is called {@code main.t}. */
+/** As much of Iceberg's REST catalog as it takes to read and drop one table on S3, which is called {@code main.t}. */
 final class OneTableService implements AutoCloseable {
+    private static final String TABLE = "/v1/namespaces/main/tables/t";
+
+    private final Path folder;
     private final PortRange ports = PortRange.claim(1);
     private final Map<String, String> answers;
     private final HttpServer server;
@@ -21,13 +26,18 @@ final class OneTableService implements AutoCloseable {
     /** @param version the file of the table's current version, below the bucket {@code lake} */
     OneTableService(Path version) throws IOException {
         String location = version.toString().replaceFirst(".*/buckets/", "s3://");
-        answers = Map.of(
+        answers = new ConcurrentHashMap<>(Map.of(
                 "/v1/config",
                 "{\"defaults\": {}, \"overrides\": {}}",
                 "/v1/namespaces/main",
                 "{\"namespace\": [\"main\"]}",
-                "/v1/namespaces/main/tables/t",
-                "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version)));
+                "/v1/namespaces/main/tables",
+                "{\"identifiers\": [{\"namespace\": [\"main\"], \"name\": \"t\"}]}",
+                "/v1/namespaces/main/views",
+                "{\"identifiers\": []}",
+                TABLE,
+                "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version))));
+        folder = version.getParent().getParent();
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 0);
         server.createContext("/", this::answer);
         server.start();
@@ -44,6 +54,11 @@ final class OneTableService implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
+            if (exchange.getRequestMethod().equals("DELETE")) {
+                drop(String.valueOf(exchange.getRequestURI().getQuery()).contains("purgeRequested=true"));
+                exchange.sendResponseHeaders(204, -1);
+                return;
+            }
             String known = path.equals("/v1/namespaces") ? "{\"namespaces\": [[\"main\"]]}" : answers.get(path);
             byte[] body = (known == null
                             ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}"
@@ -51,6 +66,15 @@ final class OneTableService implements AutoCloseable {
                     .getBytes(UTF_8);
             exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
             exchange.getResponseBody().write(body);
+        }
+    }
+
+    /** Like some real services, it empties the table's whole folder when it is asked to purge the table. */
+    private void drop(boolean purge) {
+        answers.remove(TABLE);
+        answers.put("/v1/namespaces/main/tables", "{\"identifiers\": []}");
+        if (purge) {
+            Command.run("rm", "-r", folder.toString()).orThrow();
         }
     }
 

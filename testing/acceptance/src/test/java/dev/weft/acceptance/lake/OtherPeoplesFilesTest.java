@@ -8,7 +8,6 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -24,6 +23,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -408,6 +408,26 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void aCreationThatIsWithdrawnLateSparesTheNextTableOfThatName() throws IOException {
+        try (var lake = Warehouse.attach("withdrawn", "iceberg", "s3");
+                var first = new HoldingRelay(relay.endpoint())) {
+            var create = heldAt(first, "PUT \\S*v1.metadata.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+            Path markerOfADrop = lake.write("t/metadata/.changing-drop-" + UUID.randomUUID(), "");
+            relay.hold(Pattern.compile("DELETE \\S*v1.metadata.json"));
+            first.release();
+            Await.until("the version is about to be withdrawn", relay::isHolding);
+            Files.delete(markerOfADrop);
+            lake.execute("DROP TABLE t");
+            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
+            relay.release();
+
+            assertThatThrownBy(create::join).hasMessageContaining("was dropped");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
+    @Test
     void aTableBelowAnothersDataKeepsItsFiles() throws IOException {
         try (var lake = Warehouse.attach("nesting", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
@@ -432,7 +452,6 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
-    @KnownBug(value = "returned-parquet-file-is-taken-for-a-leftover", failsWith = "neither read nor refused")
     void aFileThatReturnsToALaterTableOfItsFolderIsNotPassedOver() throws IOException {
         try (var lake = Warehouse.attach("returned", "parquet", "disk")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
@@ -447,6 +466,34 @@ final class OtherPeoplesFilesTest {
 
             assertThatThrownBy(() -> lake.session().run("TABLE t"), "neither read nor refused")
                     .hasMessageContaining("rename it if its rows belong to the table");
+            lake.refuses("DROP TABLE t", "rename it if its rows belong to the table");
+
+            Path aside = Files.move(file, lake.place("_aside"));
+            lake.execute("DROP TABLE t");
+            Files.move(aside, lake.place("t/" + file.getFileName()));
+            lake.refuses("CREATE TABLE t AS SELECT 3 x", "rename it if its rows belong to the table");
+            Files.move(file, lake.place("t/returned.parquet"));
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
+        }
+    }
+
+    @Test
+    void aFileThatAFailedWriteFinishesLateIsNeverRead() throws IOException {
+        try (var lake = Warehouse.attach("late", "parquet", "s3")) {
+            var failing = heldAt(relay, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+            Path file = filesIn(lake.folder()).stream()
+                    .filter(path -> path.toString().endsWith(".parquet"))
+                    .findAny()
+                    .orElseThrow();
+            byte[] late = Files.readAllBytes(file);
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            relay.release();
+            assertThatThrownBy(failing::join).hasMessageContaining("Another statement created");
+            Files.write(file, late);
+
+            assertThat(lake.session().column("TABLE t")).containsExactly(2);
+            lake.execute("DROP TABLE t");
+            assertThat(lake.folder().resolve("t")).doesNotExist();
         }
     }
 
@@ -465,16 +512,75 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
-    @KnownBug(value = "catalog-service-deletes-foreign-files", failsWith = "another program's file")
     void aSearchForOrphansThroughACatalogServiceSparesOtherFiles() throws IOException {
         try (var lake = Warehouse.attach("swept", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             Path bystander = Files.setLastModifiedTime(lake.write("t/march.csv", "a copy"), FileTime.fromMillis(0));
+            Path orphan = Files.setLastModifiedTime(
+                    lake.write("t/data/20260301_100000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "left"),
+                    FileTime.fromMillis(0));
             try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
                 lake.execute(service.attachment("sweeping", keys(s3.endpoint())));
                 lake.execute("ALTER TABLE sweeping.main.t EXECUTE remove_orphan_files");
             }
             assertThat(bystander).as("another program's file").exists();
+            assertThat(orphan).doesNotExist();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE #.main.t", "SCHEMA #.main CASCADE"})
+    void aDropThroughACatalogServiceSparesOtherFiles(String what) throws IOException {
+        String name = "dropping" + what.length();
+        try (var lake = Warehouse.attach(name, "iceberg", "s3")) {
+            lake.execute("CREATE TABLE neighbour AS SELECT 2 x");
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Set<String> own = Set.copyOf(lake.files().keySet());
+            Command.run("cp", "-r", lake.folder() + "/neighbour", lake.folder() + "/t/data/nested")
+                    .orThrow();
+            lake.write("t/march.csv", "another program's only copy");
+            Map<String, Integer> others = lake.files();
+            others.keySet().removeIf(path -> path.startsWith("t/") && own.contains(path));
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment(name, keys(s3.endpoint())));
+                lake.execute("DROP " + what.replace("#", name));
+                lake.refuses("TABLE %s.main.t".formatted(name), "does not exist");
+            }
+            assertThat(lake.files()).isEqualTo(others);
+        }
+    }
+
+    @Test
+    void aTableOfACatalogServiceSparesAnotherInTheSameFolder() throws IOException {
+        try (var lake = Warehouse.attach("sharing", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            Map<String, Integer> other = lake.files();
+            other.remove("t/metadata/version-hint.text");
+            Path aside = Files.move(lake.folder().resolve("t"), lake.folder().resolve("_aside"));
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path data = filesIn(lake.folder().resolve("t/data")).getFirst();
+            Path version = Files.move(
+                    lake.place("t/metadata/v1.metadata.json"),
+                    lake.place("t/metadata/00000-%s.metadata.json".formatted(UUID.randomUUID())));
+            Command.run("cp", "-rT", aside.toString(), lake.folder() + "/t").orThrow();
+            try (var service = new OneTableService(version)) {
+                lake.execute(service.attachment("sharing", keys(s3.endpoint())));
+                lake.refuses("ALTER TABLE sharing.main.t EXECUTE remove_orphan_files", "versions of another table");
+                lake.execute("DROP TABLE sharing.main.t");
+            }
+            assertThat(data).doesNotExist();
+            assertThat(lake.files()).containsAllEntriesOf(other);
+        }
+    }
+
+    @Test
+    void aPageThatDoesNotMatchItsChecksumIsRefusedThroughACatalogServiceToo() throws IOException {
+        try (var lake = Warehouse.attach("summed", "iceberg", "s3")) {
+            createWithFlippedBit(lake);
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("summing", keys(s3.endpoint())));
+                lake.refuses("SELECT max(v + 1) FROM summing.main.t", DamagedParquet.FLIPPED_BIT.complaint());
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.weft.sql.lake.folder;
 
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoInput;
 import io.trino.parquet.ParquetCorruptionException;
 import io.trino.spi.StandardErrorCode;
@@ -18,8 +19,12 @@ public final class Footers {
     private Footers() {}
 
     public static <T> T with(LakeFolder folder, Location file, long length, Work<T> work) {
-        return folder.reach(() -> {
-            try (TrinoInput input = folder.files().newInputFile(file, length).newInput()) {
+        return with(folder.files(), file, length, work);
+    }
+
+    public static <T> T with(TrinoFileSystem files, Location file, long length, Work<T> work) {
+        return LakeFolder.reach(file, () -> {
+            try (TrinoInput input = files.newInputFile(file, length).newInput()) {
                 ForeignParquet.Bytes bytes =
                         (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
                 return work.run(new ForeignParquet(file.fileName(), length, bytes));

@@ -217,6 +217,10 @@ public final class LakeFolder implements AutoCloseable {
 
     /** Reports a failure in one line, which names the folder and the storage's own reason. */
     public <T> T reach(Work<T> work) {
+        return reach(root, work);
+    }
+
+    static <T> T reach(Location place, Work<T> work) {
         try {
             return work.run();
         } catch (IOException | UncheckedIOException e) {
@@ -231,7 +235,7 @@ public final class LakeFolder implements AutoCloseable {
                             .lines()
                             .findFirst()
                             .orElse(""));
-            throw new TrinoException(HiveErrorCode.HIVE_FILESYSTEM_ERROR, "Cannot use " + root + ": " + reason);
+            throw new TrinoException(HiveErrorCode.HIVE_FILESYSTEM_ERROR, "Cannot use " + place + ": " + reason);
         }
     }
 

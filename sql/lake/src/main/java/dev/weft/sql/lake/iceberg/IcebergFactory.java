@@ -6,7 +6,6 @@ import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
-import com.google.inject.util.Modules;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
@@ -56,6 +55,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** Trino's Iceberg connector, over a folder or over a catalog service. */
@@ -79,12 +79,12 @@ public final class IcebergFactory implements ConnectorFactory {
                         StandardErrorCode.INVALID_CATALOG_PROPERTY, TYPE + " must be rest, hive_metastore or glue");
             }
             StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
-            settings.put("fs.s3.enabled", "true");
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
-            Connector connector = IcebergConnectorFactory.createConnector(
-                    catalog, settings, context, Modules.EMPTY_MODULE, Optional.empty());
-            return Overlay.of(Connector.class, connector, new OverService(connector));
+            var service = new CatalogService();
+            Connector connector =
+                    IcebergConnectorFactory.createConnector(catalog, settings, context, service, Optional.empty());
+            return Overlay.of(Connector.class, connector, new OverService(connector, service));
         }
         var folder = new LakeFolder(properties);
         settings.put("iceberg.unique-table-location", "false");
@@ -128,16 +128,21 @@ public final class IcebergFactory implements ConnectorFactory {
         });
     }
 
-    private record OverService(Connector base) implements Connector {
+    private record OverService(Connector base, CatalogService service) implements Connector {
         @Override
         public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
             return base.beginTransaction(level, readOnly, autoCommit);
         }
 
         @Override
+        public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
+            return service.guard(base.getMetadata(session, transaction));
+        }
+
+        @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
             return () ->
-                    new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.empty());
+                    new ValueChecking(base.getPageSourceProviderFactory().createPageSourceProvider(), service::files);
         }
 
         @Override
@@ -177,7 +182,7 @@ public final class IcebergFactory implements ConnectorFactory {
         @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
             return () -> new ValueChecking(
-                    base.getPageSourceProviderFactory().createPageSourceProvider(), Optional.of(folder));
+                    base.getPageSourceProviderFactory().createPageSourceProvider(), (_, _) -> folder.files());
         }
 
         @Override
@@ -201,8 +206,9 @@ public final class IcebergFactory implements ConnectorFactory {
         }
     }
 
-    /** @param folder empty with a catalog service, whose files only the connector can open */
-    private record ValueChecking(ConnectorPageSourceProvider base, Optional<LakeFolder> folder)
+    private record ValueChecking(
+            ConnectorPageSourceProvider base,
+            BiFunction<ConnectorSession, Optional<ConnectorTableCredentials>, TrinoFileSystem> files)
             implements ConnectorPageSourceProvider {
         @Override
         public ConnectorPageSource createPageSource(
@@ -214,8 +220,8 @@ public final class IcebergFactory implements ConnectorFactory {
                 List<ColumnHandle> columns,
                 DynamicFilter filter,
                 MemoryContext memory) {
-            if (folder.isPresent() && split instanceof IcebergSplit file) {
-                compareChecksums(folder.get(), file, columns);
+            if (split instanceof IcebergSplit file) {
+                compareChecksums(files.apply(session, credentials), file, columns);
             }
             ConnectorPageSource source =
                     base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
@@ -237,7 +243,7 @@ public final class IcebergFactory implements ConnectorFactory {
         }
 
         /** A column may have been renamed since the file was written, so one without a number is checked in any case. */
-        private static void compareChecksums(LakeFolder folder, IcebergSplit part, List<ColumnHandle> columns) {
+        private static void compareChecksums(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns) {
             Set<Integer> read = columns.stream()
                     .map(column -> ((IcebergColumnHandle) column)
                             .getBaseColumnIdentity()
@@ -246,7 +252,7 @@ public final class IcebergFactory implements ConnectorFactory {
             if (!read.isEmpty()
                     && part.fileFormat() == IcebergFileFormat.PARQUET
                     && part.parquetFileDecryptionData().isEmpty()) {
-                Footers.with(folder, Location.of(part.path()), part.fileSize(), file -> {
+                Footers.with(files, Location.of(part.path()), part.fileSize(), file -> {
                     file.compareChecksums(
                             (_, id) -> id.isEmpty() || read.contains(id.getAsInt()),
                             part.start(),

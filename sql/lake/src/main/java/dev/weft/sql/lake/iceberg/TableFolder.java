@@ -15,6 +15,7 @@ import io.trino.spi.TrinoException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.TableMetadata;
@@ -41,7 +44,7 @@ import org.apache.iceberg.io.FileIO;
 record TableFolder(LakeFolder catalog, Location location) {
     private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
     private static final String QUERY = "\\d{8}_\\d{6}_\\d{5}_\\w{5}";
-    private static final Pattern VERSION =
+    static final Pattern VERSION =
             Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
 
     /** The paths that Iceberg's writers give to a table's files. Any other file that no version names is someone else's. */
@@ -157,6 +160,7 @@ record TableFolder(LakeFolder catalog, Location location) {
     /** Reads anywhere in the catalog, but writes only in this folder, and leaves alone what it is told to delete elsewhere. */
     TrinoFileSystem files() {
         return withDeletions(
+                catalog.files(),
                 (method, arguments) -> {
                     if (method.equals("newOutputFile")) {
                         checkIsWithin(location, arguments[0].toString());
@@ -223,11 +227,21 @@ record TableFolder(LakeFolder catalog, Location location) {
         });
     }
 
-    /** The files with the given paths, and those with the names of Iceberg's writers that are not in another table's folder. */
     private List<FileEntry> ownFiles(Set<String> named) {
+        Map<String, FileEntry> all = new HashMap<>();
+        catalog.walk(location, all::put);
+        return ownAmong(all, named);
+    }
+
+    /**
+     * The files with the named paths, and those with the names of Iceberg's writers that are not in another table's folder.
+     *
+     * @param all the files below a table's folder, by their paths from there
+     */
+    static List<FileEntry> ownAmong(Map<String, FileEntry> all, Set<String> named) {
         Map<String, FileEntry> files = new TreeMap<>();
         Set<String> otherTables = new HashSet<>();
-        catalog.walk(location, (path, entry) -> {
+        all.forEach((path, entry) -> {
             Matcher version = NESTED_VERSION.matcher(path);
             if (version.matches()) {
                 otherTables.add(version.group(1));
@@ -240,22 +254,25 @@ record TableFolder(LakeFolder catalog, Location location) {
         return List.copyOf(files.values());
     }
 
-    /** Asks Iceberg which files it would delete with a table. A damaged table can still be dropped. */
     private Set<String> pathsNamedBy(Location version) {
-        Set<String> paths = ConcurrentHashMap.newKeySet();
-        TrinoFileSystem noting = withDeletions(
-                (_, _) -> {},
-                files ->
-                        files.forEach(file -> catalog.pathWithin(location, file).ifPresent(paths::add)));
-        try {
-            CatalogUtil.dropTableData(io(noting), read(version));
-        } catch (RuntimeException e) {
-            Logger.get(TableFolder.class).warn("Cannot tell all the files that %s names: %s", version, e.getMessage());
-        }
-        return paths;
+        return filesNamedBy(() -> read(version), catalog.files()).stream()
+                .flatMap(file -> catalog.pathWithin(location, file).stream())
+                .collect(Collectors.toSet());
     }
 
-    private TrinoFileSystem withDeletions(BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
+    /** Asks Iceberg which files it would delete with a table. A damaged table can still be dropped. */
+    static Set<Location> filesNamedBy(Supplier<TableMetadata> table, TrinoFileSystem all) {
+        Set<Location> files = ConcurrentHashMap.newKeySet();
+        TrinoFileSystem noting = withDeletions(all, (_, _) -> {}, files::addAll);
+        try {
+            CatalogUtil.dropTableData(io(noting), table.get());
+        } catch (RuntimeException e) {
+            Logger.get(TableFolder.class).warn("Cannot tell all the files that a table names: %s", e.getMessage());
+        }
+        return files;
+    }
+
+    private static TrinoFileSystem withDeletions(TrinoFileSystem all, BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().startsWith("deleteFile")) {
                 Stream<?> files =
@@ -264,11 +281,11 @@ record TableFolder(LakeFolder catalog, Location location) {
                 return null;
             }
             check.accept(method.getName(), arguments);
-            return Overlay.call(catalog.files(), method, arguments);
+            return Overlay.call(all, method, arguments);
         });
     }
 
-    private static FileIO io(TrinoFileSystem files) {
+    static FileIO io(TrinoFileSystem files) {
         return new ForwardingFileIo(files, Map.of(), true, MoreExecutors.newDirectExecutorService());
     }
 }

@@ -123,7 +123,9 @@ final class FolderSink implements ConnectorPageSink {
     }
 
     private void openFile() throws IOException {
-        files.add(TableFiles.newName(Location.of(target.location()), target.write()));
+        Location table = Location.of(target.location());
+        new UnfinishedWrites(folder, table).mark(target.write());
+        files.add(TableFiles.newName(table, target.write()));
         output = folder.files().newOutputFile(locate(files.getLast())).create(buffers);
         writer = ParquetOutput.open(output, target.names(), target.types());
     }

@@ -143,21 +143,26 @@ final class FolderWrites implements ConnectorMetadata {
                             + " was interrupted. The table may or may not exist, so look before repeating the statement",
                     null);
         }
-        confirm(table, files);
+        confirm(target, files);
         // Other programs know nothing of the manifest, and would read what failed attempts left.
         files.forEach(present::remove);
-        delete(table, path -> present.contains(path) && TableFiles.isWrittenFor(table, path));
+        var writes = new UnfinishedWrites(folder, table);
+        Predicate<String> isLeftover = writes.leftovers(Optional.of(new TableFiles.Manifest(files)));
+        String marker = writes.marker(target.write()).fileName();
+        delete(table, path -> path.equals(marker) || present.contains(path) && isLeftover.test(path));
         return Optional.empty();
     }
 
     /** Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. */
-    private void confirm(Location table, List<String> files) {
+    private void confirm(FolderSink.Target target, List<String> files) {
+        Location table = Location.of(target.location());
         try {
             if (pathsIn(table).containsAll(files)) {
                 return;
             }
             if (TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)))) {
                 folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
+                unfinished.set(target);
             }
         } catch (IOException | TrinoException e) {
             Logger.get(FolderWrites.class).warn("Cannot confirm the commit to %s: %s", table, e.getMessage());
@@ -199,16 +204,22 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
-        Set<String> listed = TableFiles.manifest(folder, table)
-                .map(manifest -> Set.copyOf(manifest.files()))
-                .orElse(Set.of());
+        Optional<TableFiles.Manifest> manifest = TableFiles.manifest(folder, table);
+        Set<String> listed = Set.copyOf(manifest.map(TableFiles.Manifest::files).orElse(List.of()));
+        var writes = new UnfinishedWrites(folder, table);
+        Predicate<String> isLeftover = writes.leftovers(manifest);
+        Set<Location> markers = new HashSet<>();
         List<Location> files = new ArrayList<>();
         List<Location> leftovers = new ArrayList<>();
         folder.walk(table, (path, _) -> {
             if (listed.contains(path)) {
                 files.add(table.appendPath(path));
-            } else if (!listed.isEmpty() && TableFiles.isWrittenFor(table, path)) {
+            } else if (!listed.isEmpty() && isLeftover.test(path)) {
                 leftovers.add(table.appendPath(path));
+            } else if (UnfinishedWrites.isMarker(path)) {
+                markers.add(table.appendPath(path));
+            } else if (TableFiles.isWrittenFor(table, path)) {
+                throw TableFiles.ofUnknownOrigin(table, path);
             } else if (!path.equals(TableFiles.MANIFEST)) {
                 throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
@@ -216,8 +227,15 @@ final class FolderWrites implements ConnectorMetadata {
         folder.reach(() -> {
             // These may be of a write that is under way, which can commit as soon as the manifest is gone.
             folder.files().deleteFiles(leftovers);
+            // Without their manifest the table's own files are leftovers too, should this gateway get no further.
+            Optional<String> write = manifest.flatMap(TableFiles::writeOf);
+            if (write.isPresent()) {
+                writes.mark(write.get());
+                markers.add(writes.marker(write.get()));
+            }
             folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
             folder.files().deleteFiles(files);
+            folder.files().deleteFiles(markers);
             folder.deleteEmptyFolders(table);
             return null;
         });

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Says which files of a folder hold its table's rows. The files that Weft writes for a folder count only once a manifest lists them. So
  * a write appears all at once, and what a dead or paused node leaves behind is never read. Their names say which folder they were
- * written for, so that a file which was moved in from another table is not mistaken for such a leftover.
+ * written for, and {@link UnfinishedWrites} which writes never committed, so that another table's file is not mistaken for such a leftover.
  */
 final class TableFiles {
     static final String MANIFEST = "_weft_files.json";
@@ -59,6 +60,15 @@ final class TableFiles {
         return name.matches() && mark(table).equals(name.group(1));
     }
 
+    /** The write that a file is of, if Weft named it. */
+    static Optional<String> writeOf(String path) {
+        return Optional.of(WEFTS_FILE.matcher(path)).filter(Matcher::matches).map(name -> name.group(2));
+    }
+
+    static Optional<String> writeOf(Manifest manifest) {
+        return manifest.files().stream().findFirst().flatMap(TableFiles::writeOf);
+    }
+
     /** Its first half stands for the folder's name alone, which stays the same under whatever path the folder is reached. */
     private static String mark(Location table) {
         return digest(table.fileName()) + digest(table.toString());
@@ -76,6 +86,20 @@ final class TableFiles {
     /** The data files of a table, by their paths from its folder. It is the whole table as of one moment, nothing, or an error. */
     static SortedMap<String, FileEntry> list(LakeFolder folder, Location table) {
         Optional<Manifest> manifest = manifest(folder, table);
+        try {
+            return list(folder, table, manifest);
+        } catch (TrinoException e) {
+            // A commit during the listing takes away the marker that explained its files.
+            Optional<Manifest> newer = manifest(folder, table);
+            if (newer.equals(manifest)) {
+                throw e;
+            }
+            return list(folder, table, newer);
+        }
+    }
+
+    private static SortedMap<String, FileEntry> list(LakeFolder folder, Location table, Optional<Manifest> manifest) {
+        Predicate<String> isLeftover = new UnfinishedWrites(folder, table).leftovers(manifest);
         Set<String> unseen = new HashSet<>(manifest.map(Manifest::files).orElse(List.of()));
         SortedMap<String, FileEntry> files = new TreeMap<>();
         List<String> leftovers = new ArrayList<>();
@@ -84,7 +108,7 @@ final class TableFiles {
                 throw otherFormat(table);
             }
             boolean listed = unseen.remove(path);
-            if (!listed && isWrittenFor(table, path)) {
+            if (!listed && isLeftover.test(path)) {
                 leftovers.add(path);
             } else if (listed || isData(path, entry)) {
                 Matcher name = WEFTS_FILE.matcher(path);
@@ -108,10 +132,11 @@ final class TableFiles {
         return files;
     }
 
-    /** Whether a table's folder has a manifest, or data that was not written for it by Weft. */
+    /** Whether a table's folder has a manifest, or data that no unfinished write has left. */
     static boolean anyCommitted(LakeFolder folder, Location table) {
+        Predicate<String> isLeftover = new UnfinishedWrites(folder, table).leftovers(Optional.empty());
         return folder.anyFile(
-                table, (path, entry) -> path.equals(MANIFEST) || !isWrittenFor(table, path) && isData(path, entry));
+                table, (path, entry) -> path.equals(MANIFEST) || isData(path, entry) && !isLeftover.test(path));
     }
 
     /** Refuses a location that is itself a table of another format, or a part of one, since its subfolders would pass for tables. */
@@ -140,7 +165,7 @@ final class TableFiles {
                         + " holds an Iceberg, Delta or Hudi table, whose files may have deleted rows; it cannot be read as plain Parquet");
     }
 
-    private static TrinoException ofUnknownOrigin(Location table, String path) {
+    static TrinoException ofUnknownOrigin(Location table, String path) {
         return refusal(
                 "Weft wrote " + table.appendPath(path) + ", but no " + MANIFEST
                         + " there lists it; delete it if a failed statement left it, or rename it if its rows belong to the table");

@@ -1,0 +1,90 @@
+package dev.weft.sql.lake.iceberg;
+
+import io.trino.filesystem.FileEntry;
+import io.trino.filesystem.FileIterator;
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/**
+ * One listing of the folder of a table that belongs to a catalog service. It says which files are the table's by the rules of
+ * {@link TableFolder}. A service also lets two tables have the same folder, and there a file's name does not tell whose it is.
+ *
+ * @param entries the files below the folder, by their paths from there
+ */
+record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEntry> entries) {
+    private static final int READS_AT_ONCE = 8;
+
+    static ServedFolder list(TrinoFileSystem files, Location location) throws IOException {
+        int prefix = location.path().isEmpty()
+                ? 0
+                : location.path().replaceFirst("/?$", "/").length();
+        Map<String, FileEntry> entries = new HashMap<>();
+        for (FileIterator found = files.listFiles(location); found.hasNext(); ) {
+            FileEntry entry = found.next();
+            entries.put(entry.location().path().substring(prefix), entry);
+        }
+        return new ServedFolder(files, location, entries);
+    }
+
+    /** The files that a search for orphans may delete, if the table does not name them. */
+    List<FileEntry> filesOfIcebergWriters() {
+        if (mayBeShared()) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    location + " holds versions of another table too, or one that cannot be read,"
+                            + " so Weft cannot tell which files are orphans");
+        }
+        return TableFolder.ownAmong(entries, Set.of());
+    }
+
+    /** The files here that the table names, and those that its failed writes left. */
+    List<Location> filesOf(TableMetadata table) {
+        Set<String> keys = TableFolder.filesNamedBy(() -> table, files).stream()
+                .filter(file -> file.host().equals(location.host()))
+                .map(Location::path)
+                .collect(Collectors.toSet());
+        Set<String> named = entries.keySet().stream()
+                .filter(path -> keys.contains(entries.get(path).location().path()))
+                .collect(Collectors.toSet());
+        return ownFiles(named);
+    }
+
+    /** The files with the named paths, and all others that are known to be of the folder's one table. */
+    List<Location> ownFiles(Set<String> named) {
+        List<FileEntry> own =
+                mayBeShared() ? named.stream().map(entries::get).toList() : TableFolder.ownAmong(entries, named);
+        return own.stream().map(FileEntry::location).toList();
+    }
+
+    private boolean mayBeShared() {
+        return entries.keySet().stream()
+                        .filter(path -> path.matches("metadata/" + TableFolder.VERSION))
+                        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tableOfVersion))
+                        .distinct()
+                        .limit(2)
+                        .count()
+                > 1;
+    }
+
+    /** A version that cannot be read may be anyone's, so it counts as a table of its own. */
+    private String tableOfVersion(String path) {
+        try {
+            String version = entries.get(path).location().toString();
+            return String.valueOf(
+                    TableMetadataParser.read(TableFolder.io(files), version).uuid());
+        } catch (RuntimeException _) {
+            return path;
+        }
+    }
+}
