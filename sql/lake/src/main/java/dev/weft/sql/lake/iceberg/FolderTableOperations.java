@@ -110,7 +110,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
             throw new CommitFailedException("Another writer changed the table %s first", tableName);
         }
         checkCanCreate(metadata);
-        publishAndConfirm(metadata, 1, () -> canStillCreate(metadata));
+        publishAndConfirm(metadata, 1, () -> canStillCreate(metadata) && isVersionOf(metadata, versionFile(1)));
     }
 
     private void checkCanCreate(TableMetadata metadata) {
@@ -163,9 +163,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         Location published = publish(metadata, number);
         try {
             if (!isUntouched.getAsBoolean()) {
-                if (Objects.equals(home.read(published).uuid(), metadata.uuid())) {
-                    folder.files().deleteFile(published);
-                }
+                withdraw(published, metadata);
                 throw new IOException("The table " + tableName + " was dropped during the commit");
             }
         } catch (IOException | RuntimeException e) {
@@ -175,10 +173,25 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         writeHint(number);
     }
 
+    /** The marker keeps the next table, whose versions have the same names, from coming between the check and the deletion. */
+    private void withdraw(Location published, TableMetadata table) {
+        home.markers().duringCommit(table.uuid(), () -> {
+            if (isVersionOf(table, published)) {
+                folder.reach(() -> {
+                    folder.files().deleteFile(published);
+                    return null;
+                });
+            }
+        });
+    }
+
     private boolean isStillThere(TableMetadata base) {
+        return isVersionOf(base, Location.of(currentMetadataLocation));
+    }
+
+    private boolean isVersionOf(TableMetadata table, Location version) {
         try {
-            return Objects.equals(
-                    home.read(Location.of(currentMetadataLocation)).uuid(), base.uuid());
+            return Objects.equals(home.read(version).uuid(), table.uuid());
         } catch (RuntimeException e) {
             if (isOfMissingFile(e)) {
                 return false;
@@ -243,7 +256,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                     .setProperties(Map.of(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "false"))
                     .build();
         }
-        Location file = home.metadata().appendPath("v" + number + ".metadata.json");
+        Location file = versionFile(number);
         try {
             if (!folder.publish(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8))) {
                 throw new CommitFailedException("Another writer changed the table %s first", tableName);
@@ -253,6 +266,10 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         }
         metastore.invalidateTable(database, tableName);
         return file;
+    }
+
+    private Location versionFile(int number) {
+        return home.metadata().appendPath("v" + number + ".metadata.json");
     }
 
     private void writeHint(int number) {
