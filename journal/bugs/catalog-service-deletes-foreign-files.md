@@ -1,16 +1,17 @@
-# Through an Iceberg catalog service, a search for orphans deletes other programs' files, and checksums are not compared
+# Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared
 
 - **Area:** files
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `OtherPeoplesFilesTest.aSearchForOrphansThroughACatalogServiceSparesOtherFiles`
-- **Known issue:** In an Iceberg catalog that is attached through a catalog service, `remove_orphan_files` and `DROP TABLE` can delete any file below the table's location, as they do in Trino, and Parquet's checksums are not compared. Keep nothing else in such a table's folder, or attach the catalog with `read_only`.
+- **Test:** `OtherPeoplesFilesTest.aSearchForOrphansThroughACatalogServiceSparesOtherFiles`, `OtherPeoplesFilesTest.aDropThroughACatalogServiceSparesOtherFiles`, `OtherPeoplesFilesTest.aTableOfACatalogServiceSparesAnotherInTheSameFolder`, `OtherPeoplesFilesTest.aPageThatDoesNotMatchItsChecksumIsRefusedThroughACatalogServiceToo`
 
-**How it showed.** With a REST catalog, `remove_orphan_files` deleted an old CSV file in the table's folder. By reading, `DROP TABLE` through a Hive metastore or Glue deletes the whole folder.
+**How it showed.** With a REST catalog, `remove_orphan_files` deleted an old CSV file in the table's folder, and `DROP TABLE` asked the service to purge, which may empty the folder. By reading, `DROP TABLE` through a Hive metastore or Glue deleted the whole folder.
 
-**Cause.** A catalog that is attached through a service is Trino's connector with only a check of values around it. It has no list of safe operations, and Weft has no access to its files, by which to compare checksums.
+**Cause.** A catalog that is attached through a service was Trino's connector with only a check of values around it. That connector takes everything below a table's location for the table's own.
 
-**Fix.** None yet. In a folder, Weft gives the connector a file system that hides other people's files. With a service, the connector builds its own, often from keys that the service hands out for each table. Refusing these statements would leave such a table without upkeep.
+**Fix.** No operation is taken away. `CatalogService` puts itself between the connector and S3, below the keys that a service hands out, and narrows each deletion by folder to the files that `ServedFolder` finds to be the table's, by the rules that hold without a service. `DROP TABLE` and `DROP SCHEMA ... CASCADE` take one path for all three kinds of service: Weft lists the table's own files, has the service forget the table, and deletes them. Where a folder holds versions of two tables, a drop deletes only what its table names, and a search for orphans is refused. The same access to the files lets Weft compare checksums.
 
-**Cost.** None.
+All this was tried only against the stand-in for a REST server. No Hive metastore, Glue or handed-out key was tried, and so neither was the narrowed removal of the folder of a materialized view or of a damaged table, which only those two services ask for. `expire_snapshots` still deletes the files that only the expired snapshots name, wherever they are. Two entries of a service that name the very same table cannot be told from one.
+
+**Cost.** A drop and a search for orphans list the table's folder and read each of its versions. A drop needs keys that may list and delete there, and leaves the files that the table keeps outside its folder, or all that remain if the gateway dies halfway. A table of Amazon's S3 Tables, whose bucket holds nothing else, is still purged by the service. Parquet pages that have checksums are read twice.

@@ -14,4 +14,4 @@
 
 **Cost.** A copied or moved table cannot be changed, and neither can one whose properties send its data elsewhere than to its own folder `data`. Each change reads the current version once more.
 
-**Second look.** Every deletion in the connector's sources was held against `TableFolder`, by reading. None reaches beyond the table's folder, except through [a catalog service](catalog-service-deletes-foreign-files.md).
+**Second look.** Every deletion in the connector's sources was held against `TableFolder`, by reading. None reaches beyond the table's folder. [Catalog services](catalog-service-deletes-foreign-files.md) were mended separately.

@@ -14,4 +14,4 @@
 
 **Cost.** Format: the names of new data files have 17 more characters; the manifest is unchanged. A leftover of an earlier release has no mark, so its folder gives an error until that file is deleted.
 
-**Second look.** The rules for leftovers were read, and a file was put back into a later table of its folder. [It is still passed over](returned-parquet-file-is-taken-for-a-leftover.md).
+**Second look.** The rules for leftovers were read, and a file was put back into a later table of its folder. [It was passed over](returned-parquet-file-is-taken-for-a-leftover.md), which is mended too.

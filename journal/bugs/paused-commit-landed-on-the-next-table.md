@@ -13,3 +13,5 @@
 **Fix.** `ChangeMarkers` keeps an empty file in the folder from before a commit's first check until after its last step. A first version is refused while a marker of another table is there, and is checked for that again once published. The withdrawal knows both kinds of failure, and the hint for other readers is written only after it.
 
 **Cost.** Each commit writes and deletes one more file. A gateway that dies in a commit leaves its marker, which does the table no harm, but must be deleted by hand before another table can follow it in that folder. The error names it.
+
+**Second look.** Reading found no way past the markers for a commit to an existing table, but a creation withdrew its version without one, which is mended in [a file of its own](withdrawn-creation-deleted-the-next-table.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A statement that a later Trino adds is refused until it is put on the list.
 
-**Second look.** The list was read, and its test run again. It holds in a folder; [a catalog service has none](catalog-service-deletes-foreign-files.md).
+**Second look.** The list was read, and its test run again. It holds in a folder; with [a catalog service](catalog-service-deletes-foreign-files.md) the deletions themselves are narrowed instead.

@@ -1,0 +1,15 @@
+# A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aCreationThatIsWithdrawnLateSparesTheNextTableOfThatName`
+
+**How it showed.** A `CREATE TABLE AS` was held at the request that deletes the version which it could not confirm. The table was dropped, and a new one was confirmed whose only version has the name that the held request deletes.
+
+**Cause.** A commit to an existing table has a marker of `ChangeMarkers` until its last step, but a creation had none.
+
+**Fix.** Every withdrawal has a marker from before it checks whose version it is until after the deletion. A creation is also confirmed only if its version is still there after it has looked for markers.
+
+**Cost.** A creation reads its version once more. A gateway that dies in a withdrawal leaves a marker, as it does in a commit.
