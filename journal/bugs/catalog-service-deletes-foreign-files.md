@@ -10,7 +10,7 @@
 
 **Cause.** A catalog that is attached through a service was Trino's connector with only a check of values around it. That connector takes everything below a table's location for the table's own.
 
-**Fix.** No operation is taken away. `CatalogService` puts itself between the connector and S3, below the keys that a service hands out, and narrows each deletion by folder to the files that `ServedFolder` finds to be the table's, by the rules that hold without a service. `DROP TABLE` and `DROP SCHEMA ... CASCADE` take one path for all three kinds of service: Weft lists the table's own files, has the service forget the table, and deletes them. Where a folder holds versions of two tables, a drop deletes only what its table names, and a search for orphans is refused. The same access to the files lets Weft compare checksums.
+**Fix.** No operation is taken away. `ServedTables` puts itself between the connector and S3, below the keys that a service hands out, and narrows each deletion by folder to the files that `ServedFolder` finds to be the table's, by the rules that hold without a service. `DROP TABLE` and `DROP SCHEMA ... CASCADE` take one path for all three kinds of service: Weft lists the table's own files, has the service forget the table, and deletes them. Where a folder holds versions of two tables, a drop deletes only what its table names, and a search for orphans is refused. The same access to the files lets Weft compare checksums.
 
 All this was tried only against the stand-in for a REST server. No Hive metastore, Glue or handed-out key was tried, and so neither was the narrowed removal of the folder of a materialized view or of a damaged table, which only those two services ask for. `expire_snapshots` still deletes the files that only the expired snapshots name, wherever they are. Two entries of a service that name the very same table cannot be told from one.
 

@@ -81,7 +81,7 @@ public final class IcebergFactory implements ConnectorFactory {
             StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
-            var service = new CatalogService();
+            var service = new ServedTables();
             Connector connector =
                     IcebergConnectorFactory.createConnector(catalog, settings, context, service, Optional.empty());
             return Overlay.of(Connector.class, connector, new OverService(connector, service));
@@ -128,7 +128,7 @@ public final class IcebergFactory implements ConnectorFactory {
         });
     }
 
-    private record OverService(Connector base, CatalogService service) implements Connector {
+    private record OverService(Connector base, ServedTables service) implements Connector {
         @Override
         public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
             return base.beginTransaction(level, readOnly, autoCommit);

@@ -272,7 +272,8 @@ record TableFolder(LakeFolder catalog, Location location) {
         return files;
     }
 
-    private static TrinoFileSystem withDeletions(TrinoFileSystem all, BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
+    private static TrinoFileSystem withDeletions(
+            TrinoFileSystem all, BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().startsWith("deleteFile")) {
                 Stream<?> files =

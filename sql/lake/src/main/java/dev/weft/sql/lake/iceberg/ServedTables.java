@@ -42,7 +42,7 @@ import org.apache.iceberg.BaseTable;
  * three ways, and each is narrowed to what {@link ServedFolder} allows: it drops a table, it searches for orphans, and it removes the
  * folder of a materialized view or of a damaged table.
  */
-final class CatalogService extends AbstractConfigurationAwareModule {
+final class ServedTables extends AbstractConfigurationAwareModule {
     /** It is bound during a search for orphans. Every other listing, such as the check that a folder is empty, must see all files. */
     private static final ScopedValue<Boolean> SEEKING_ORPHANS = ScopedValue.newInstance();
 
