@@ -95,6 +95,10 @@ if it was stopped or timed, its result's last probe failed, and a file that it c
 
 `RetryAdviceTest` was rewritten when `WriteOutcomes` began to witness real commits. It is **stricter**: each old assertion is still there, now over a transaction in a catalog rather than a call that only marked one, five more kinds of error must become `OUTCOME_UNKNOWN`, and a refused write must leave no row. Its case of a conflict now needs a commit that really failed, where the old one let any error outside a list pass, which was the bug.
 
+Three tests changed with the limits on memory. `KeyedRehearsal` is **as strict**: only examples from the 3,000th on get large bags, and the bits must still be the reference's. `TrinoOverridesTest` is **as strict**: it reads one more table of its page, and still
+demands that every replaced part is listed. The ambush of `HungryQueriesTest` had become **weaker**, although only its comment changed: the gateway now refuses that program, so nothing tested the nodes' watch over their own planning. A second ambush, which
+the gateway must accept, does so again.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

@@ -11,7 +11,7 @@ logs=$build/test-logs
 
 # These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
 long_tests=(PromisesTest TrainingPromisesTest UpgradeTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
-    NodeOptionsTest AttachedCatalogsTest OtherPeoplesFilesTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest FullHeapTest ExtremeArgumentsTest WideValuesTest LostDisksTest TroubledNodesTest IdleMemoryTest SmallNodesTest ArchiveTest)
+    NodeOptionsTest AttachedCatalogsTest OtherPeoplesFilesTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest FullHeapTest ExtremeArgumentsTest WideValuesTest LostDisksTest TroubledNodesTest IdleMemoryTest FullRegionsTest WideForeignRowsTest SmallNodesTest ArchiveTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
 slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest

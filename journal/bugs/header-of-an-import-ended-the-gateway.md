@@ -13,3 +13,5 @@
 **Fix.** The tokens of a header, and of the encoding within it, are counted before either is read into objects. `ImportMemory` has each import claim its heap first: a quarter for a user and three eighths in all. Vectors are borrowed from `NodeMemory`.
 
 **Cost.** An import can be told to try again while other large ones run, and its vectors must fit in the gateway's free training memory. The limit on a header now goes by the heap, and is 22 MB with the smallest.
+
+**Second look.** We read `ImportMemory`, and found no leak of a claim. A dedicated gateway of up to about 1.3 GB has no memory outside its heap, and so now refuses any table of vectors over 1 MB.

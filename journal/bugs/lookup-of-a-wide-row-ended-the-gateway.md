@@ -13,3 +13,5 @@
 **Fix.** `DataFileReader` estimates each row group's decoded size from the footer's counts of values and the manifest's bytes. If one is over 32 MB, a batch gets 256 kB of average rows, which leaves room for a run of rows that are hundreds of times wider. `PendingFile` looks at its batch after each row. The files of attached catalogs are read by Trino's own connectors, and are not covered by this. Without the fix the tests failed, but on a cluster that other failing tests had shared, so not each for its own reason alone.
 
 **Cost.** Such row groups are read in smaller batches. A split carries the average size of its file's wide columns.
+
+**Second look.** Read, and tried on attached catalogs. An Iceberg table that Weft wrote gave its row; a file of DuckDB's is [an open bug](lookup-of-a-wide-attached-row-fills-the-heap.md).

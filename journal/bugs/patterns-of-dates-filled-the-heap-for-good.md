@@ -13,3 +13,5 @@
 **Fix.** `format_datetime`, `parse_datetime`, `date_format` and `date_parse` take patterns of up to 256 bytes. The library's caches by locale, which a client can also feed, were not tried.
 
 **Cost.** Longer patterns are refused.
+
+**Second look.** Read. The caches by locale had no bound either, [which is now fixed](made-up-languages-stayed-in-the-heap.md).

@@ -13,3 +13,5 @@
 **Fix.** `ForwardPass` knows the most that it holds at once, and chunks are sized to keep that within 32 MB. A pass that needs more borrows it from `NodeMemory`, which the node's jobs share. It waits for other loans, and is refused with a message if the node is too small or jobs hold the memory. The width of the result, which goes on the heap, is limited too. A job that starts while a loan is out does not wait for it.
 
 **Cost.** A model whose pass needs over 32 MB cannot be scored on a node whose jobs hold all its training memory.
+
+**Second look.** Read. A loan comes back on every path. A job's own held-out checks borrow too, so a pass of over 32 MB can be refused for memory that this very job holds; we did not run that.

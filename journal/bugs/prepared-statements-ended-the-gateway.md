@@ -13,3 +13,5 @@
 **Fix.** `StatementGate` adds up the unpacked sizes before the engine decodes any, refuses more than 1 MB, and counts them as it does a text. That replaces our subclass of the decoder.
 
 **Cost.** A session's compressed prepared statements may have 1 MB in all.
+
+**Second look.** Read, and nothing found. A frame that does not state its size is refused.

@@ -13,3 +13,5 @@
 **Fix.** `VersionVectors` adds up a lookup in pieces of at most 4 MB of vectors, in the order of the entries, which keeps the bits. A chunk also ends once its rows have 262,144 terms. `embeddings()` goes through the same code.
 
 **Cost.** The terms of a bag are counted before they are encoded. A key that occurs in several pieces is looked up in the cache for each.
+
+**Second look.** We read the scoring in pieces, and found nothing. We did not run it.

@@ -13,3 +13,5 @@
 **Fix.** A node keeps at most 1,024 `UnprovenConnections` on its three ports together. Beyond that the address that has most loses its oldest, so a peer gets in even from the same address. One that sends no greeting is closed after 5 s. We did not see the test fail without the fix.
 
 **Cost.** None.
+
+**Second look.** We read `UnprovenConnections`. A stranger can push out a peer only from the peer's address, or from over a thousand addresses, and within the moment of its handshake.

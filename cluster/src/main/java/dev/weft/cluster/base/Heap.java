@@ -29,18 +29,42 @@ public final class Heap {
     private static final long CAPACITY_BYTES_MIN =
             TENURED.map(pool -> pool.getUsage().getMax()).orElse(BYTES);
 
+    /** Null unless they are kept. */
+    private static volatile SpareRegions spare;
+
     private Heap() {}
+
+    /** Under G1, has a heap without free regions count as full. After the first call it allocates nothing, and it must be called often. */
+    public static void keepSpareRegions() {
+        if (spare != null) {
+            spare.areSpent();
+        } else if (ELASTIC_EDEN.isPresent()) {
+            spare = new SpareRegions(Integer.parseInt(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("G1HeapRegionSize")
+                    .getValue()));
+        }
+    }
 
     /**
      * Whether the heap is nearly full, garbage included. The check is cheap. When it is true, the collector is close to
      * a full collection anyway.
      */
     public static boolean isCrowded() {
+        if (spare != null && spare.areSpent()) {
+            return true;
+        }
         long used = usedBytes();
-        long leastCapacity = Math.max(CAPACITY_BYTES_MIN, Runtime.getRuntime().totalMemory());
-        return used > leastCapacity * CROWDED_PERCENT / 100
+        return used > leastCapacityBytes() * CROWDED_PERCENT / 100
                 && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L)
                         > capacityBytes() * CROWDED_PERCENT / 100;
+    }
+
+    /**
+     * What the heap can surely hold just now, which is found without allocating. After a full collection that leaves little room, it is
+     * all that the heap can hold.
+     */
+    public static long leastCapacityBytes() {
+        return Math.max(CAPACITY_BYTES_MIN, Runtime.getRuntime().totalMemory());
     }
 
     /** The most live objects that leave the collector room to work. */
@@ -66,10 +90,11 @@ public final class Heap {
         return isCrowded() && liveBytes() > liveBytesMax();
     }
 
-    /** Measures the live objects, which stops all threads for a full collection. */
+    /** Measures the live objects, which stops all threads for a full collection. If they are many and leave no regions free, they count as the whole heap. */
     public static long liveBytes() {
         System.gc();
-        return usedBytes();
+        long used = usedBytes();
+        return spare == null || spare.renew() || used < BYTES / 2 ? used : BYTES;
     }
 
     /**

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
+import dev.weft.cluster.base.Heap;
 import io.airlift.log.Logger;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -29,12 +30,12 @@ final class FullHeapExit {
     private static final Logger LOG = Logger.get(FullHeapExit.class);
 
     /**
-     * The heap counts as full beyond this. The serial collector leaves a survivor space empty even then, which is over
-     * 3% of the heap.
+     * The heap counts as full beyond this share of what it can hold, which may be well below its limit. The serial collector leaves a
+     * survivor space empty even then, which is over 3% of the heap.
      */
-    private static final long FULL_BYTES = Runtime.getRuntime().maxMemory() * 96 / 100;
+    private static final int FULL_PERCENT = 96;
 
-    private static final long THRASHING_BYTES = Runtime.getRuntime().maxMemory() * 90 / 100;
+    private static final int THRASHING_PERCENT = 90;
     private static final int THRASHING_COLLECTIONS = 10;
 
     /** How long the statements that were failed get to let go of their memory. */
@@ -43,7 +44,10 @@ final class FullHeapExit {
     private static final long PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
     private static final FileOutputStream STANDARD_ERROR = new FileOutputStream(FileDescriptor.err);
-    private static final byte[] LAST_WORDS = "weft: the node's heap is full, so it ends\n".getBytes(US_ASCII);
+    private static final byte[] HEAP_IS_FULL = "weft: the node's heap is full, so it ends\n".getBytes(US_ASCII);
+    private static final byte[] NO_THREAD =
+            "weft: the node cannot start another thread, so it ends; check the machine's memory and its limits on processes\n"
+                    .getBytes(US_ASCII);
 
     /** The same exit status as with the JVM's flag. */
     private static final int EXIT_STATUS = 3;
@@ -74,10 +78,12 @@ final class FullHeapExit {
     }
 
     static void endsTheProcess() {
+        Heap.keepSpareRegions();
+        // A first call links its code, for which a full heap has no room.
+        lastWords(Thread.currentThread(), new OutOfMemoryError(""));
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
-            if (failure instanceof OutOfMemoryError
-                    && STATEMENT_THREADS.stream().noneMatch(thread.getName()::startsWith)) {
-                exit();
+            if (lastWords(thread, failure) instanceof byte[] words) {
+                exit(words);
             }
             LOG.error(failure, "Thread %s failed", thread.getName());
         });
@@ -89,11 +95,26 @@ final class FullHeapExit {
                 });
     }
 
+    /** What to say if a failure that nobody caught ends the process, or else null. It allocates nothing. */
+    private static byte[] lastWords(Thread thread, Throwable failure) {
+        if (!(failure instanceof OutOfMemoryError)) {
+            return null;
+        }
+        for (int index = 0; index < STATEMENT_THREADS.size(); index++) {
+            if (thread.getName().startsWith(STATEMENT_THREADS.get(index))) {
+                return null;
+            }
+        }
+        return failure.getMessage() instanceof String message && message.contains("native thread")
+                ? NO_THREAD
+                : HEAP_IS_FULL;
+    }
+
     private static void watchOutcomes(GarbageCollectorMXBean collector) {
         for (long seen = 0; ; LockSupport.parkNanos(PERIOD_NANOS)) {
             long collections = collector.getCollectionCount();
-            if (collections > seen && bytesLeftBy(collector.getLastGcInfo()) > FULL_BYTES) {
-                exit();
+            if (collections > seen && leftHeapFull(collector.getLastGcInfo())) {
+                exit(HEAP_IS_FULL);
             }
             seen = collections;
         }
@@ -111,18 +132,20 @@ final class FullHeapExit {
         long reliefEndsNanos = 0;
         for (; ; LockSupport.parkNanos(PERIOD_NANOS)) {
             long collections = collector.getCollectionCount();
+            Heap.keepSpareRegions();
+            long capacity = Heap.leastCapacityBytes();
             long used = runtime.totalMemory() - runtime.freeMemory();
-            whenNotFull = used > FULL_BYTES ? whenNotFull : collections;
+            whenNotFull = used > capacity * FULL_PERCENT / 100 ? whenNotFull : collections;
             if (collections - whenNotFull > THRASHING_COLLECTIONS) {
-                exit();
-            } else if (used < THRASHING_BYTES) {
+                exit(HEAP_IS_FULL);
+            } else if (used < capacity * THRASHING_PERCENT / 100) {
                 whenThereWasRoom = collections;
                 relieving = false;
             } else if (relieving && System.nanoTime() - reliefEndsNanos < 0) {
                 whenThereWasRoom = collections;
             } else if (collections - whenThereWasRoom > THRASHING_COLLECTIONS) {
                 if (relieving) {
-                    exit();
+                    exit(HEAP_IS_FULL);
                 }
                 RELIEF_WANTED.release();
                 relieving = true;
@@ -131,18 +154,22 @@ final class FullHeapExit {
         }
     }
 
-    private static long bytesLeftBy(GcInfo collection) {
-        return ManagementFactory.getMemoryPoolMXBeans().stream()
+    /** The heap may have shrunk since, so what the collection left is compared with the size that the heap had then. */
+    private static boolean leftHeapFull(GcInfo collection) {
+        List<MemoryUsage> pools = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getType() == MemoryType.HEAP)
-                .map(MemoryPoolMXBean::getName)
-                .mapToLong(pool -> collection.getMemoryUsageAfterGc().get(pool).getUsed())
-                .sum();
+                .map(pool -> collection.getMemoryUsageAfterGc().get(pool.getName()))
+                .toList();
+        long capacity = Math.max(
+                Heap.leastCapacityBytes(),
+                pools.stream().mapToLong(MemoryUsage::getCommitted).sum());
+        return pools.stream().mapToLong(MemoryUsage::getUsed).sum() > capacity * FULL_PERCENT / 100;
     }
 
     /** Ends the process with a prepared message, since logging would need memory. */
-    private static void exit() {
+    private static void exit(byte[] lastWords) {
         try {
-            STANDARD_ERROR.write(LAST_WORDS);
+            STANDARD_ERROR.write(lastWords);
         } catch (IOException _) {
             // The exit status says the same.
         } finally {

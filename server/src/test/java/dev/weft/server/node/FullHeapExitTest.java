@@ -1,12 +1,15 @@
 package dev.weft.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +54,33 @@ final class FullHeapExitTest {
         }
     }
 
+    /** Fills the heap, and then goes on asking for a minute, as the threads of a node would. */
+    static final class Swamped {
+        private static final List<byte[]> KEPT = new ArrayList<>(1000);
+
+        static void main(String[] arguments) {
+            FullHeapExit.endsTheProcess();
+            int bytes = Integer.parseInt(arguments[0]);
+            Runtime runtime = Runtime.getRuntime();
+            for (long start = System.nanoTime(); System.nanoTime() - start < 60e9; ) {
+                try {
+                    KEPT.add(new byte[bytes]);
+                } catch (OutOfMemoryError _) {
+                    // Nobody hears of it.
+                }
+            }
+            runtime.halt(0);
+        }
+    }
+
+    /** Asks for a thread whose stack no system can give. */
+    static final class Threadless {
+        static void main(String[] arguments) {
+            FullHeapExit.endsTheProcess();
+            Thread.ofPlatform().stackSize(1L << 60).start(() -> {});
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"lets go, 0", "holds on, 3"})
     void aHeapThatStaysNearlyFullEndsTheProcessOnlyIfNothingCanBeFreed(String behaviour, int status) throws Exception {
@@ -63,20 +93,48 @@ final class FullHeapExitTest {
         assertThat(statusOf(Glutton.class, collector, bytes)).isEqualTo(status);
     }
 
+    /** The serial collector does not enlarge its space for new objects while that is in use. */
+    @Test
+    void soDoesAHeapThatIsFullBeforeItHasGrownToItsLimit() throws Exception {
+        assertThat(run(Glutton.class, "Serial", "1000", "32m").status()).isEqualTo(3);
+    }
+
+    /** Two such arrays fit in a region of 8 MB, and leave a third of it unused. */
+    @Test
+    void soDoesAHeapThatHasFreeBytesButNoFreeRegion() throws Exception {
+        assertThat(run(Swamped.class, "G1", "2900000", "128m").status()).isEqualTo(3);
+    }
+
+    @Test
+    void aProcessThatCannotMakeAThreadDoesNotBlameItsHeap() throws Exception {
+        Ending ending = run(Threadless.class, "Serial", "", "128m");
+
+        assertThat(ending.status()).isEqualTo(3);
+        assertThat(ending.lastWords()).contains("cannot start another thread").doesNotContain("heap is full");
+    }
+
+    private record Ending(int status, String lastWords) {}
+
     private static int statusOf(Class<?> program, String collector, String argument) throws Exception {
+        return run(program, collector, argument, "128m").status();
+    }
+
+    private static Ending run(Class<?> program, String collector, String argument, String firstHeap) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xms" + firstHeap,
                         "-Xmx128m",
+                        "-XX:G1HeapRegionSize=" + (program == Swamped.class ? "8m" : "1m"),
                         "-XX:+Use" + collector + "GC",
                         "-cp",
                         System.getProperty("java.class.path"),
                         program.getName(),
                         argument)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
             assertThat(process.waitFor(2, TimeUnit.MINUTES)).isTrue();
-            return process.exitValue();
+            return new Ending(
+                    process.exitValue(), new String(process.getErrorStream().readAllBytes(), UTF_8));
         } finally {
             process.destroyForcibly();
         }

@@ -39,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 
@@ -59,6 +60,9 @@ final class Rehearsal {
 
     /** How often features were read without their zeros, in all runs. */
     final AtomicInteger sparseReads = new AtomicInteger();
+
+    /** Opens a run's account, given its node's budget. */
+    LongFunction<NodeMemory.Account> accounts = budget -> new NodeMemory(budget).open(budget);
 
     Rehearsal(Program program, int lastVersion) {
         this.program = program;
@@ -138,16 +142,7 @@ final class Rehearsal {
             for (int node = 0; node < layout.nodeCount(); node++) {
                 long budget = budgets.applyAsLong(node);
                 RunSpec spec = new RunSpec(
-                        id,
-                        program,
-                        layout,
-                        node,
-                        peers,
-                        fromVersion,
-                        threads,
-                        budget,
-                        new NodeMemory(budget).open(budget),
-                        true);
+                        id, program, layout, node, peers, fromVersion, threads, budget, accounts.apply(budget), true);
                 runs.add(executors.get(node).start(spec, recorder));
                 List.of(retilings).forEach(runs.getLast()::retile);
                 runs.getLast()

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.weft.executor.NodeMemory;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -189,6 +191,27 @@ final class ShortOfMemoryTest {
                 .layout();
         Rehearsal rehearsal = new Rehearsal(program, 1);
         assertThat(rehearsal.run(layout, -1, 1, _ -> enough, scratch)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    /** The run began on an empty node, and could do with its booking. Then another job was given all the rest. */
+    @Test
+    @KnownBug(value = "blocks-beyond-a-booking-exceed-the-nodes-memory", failsWith = "what the run has touched")
+    void aRunThatOutgrowsItsBookingSpillsRatherThanTakeAnothersMemory() throws IOException {
+        Program program = bind("""
+                s[0][k:0...19] AS (random_blocks(500, 500, stream => k, scale => 0.01)),
+                s[i:1...][k:0...19] AS (0.9 * s[i-1][k]),
+                cost[i:1...] AS (mean(features[i]) + mean(s[i-1][0])) LOSS cost[i]""", 16, 16, 0);
+        long budget = 1L << 28;
+        long booked = 12 << 20;
+        NodeMemory node = new NodeMemory(budget);
+        NodeMemory.Account account = node.open(booked);
+        node.open(budget - booked);
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        rehearsal.accounts = _ -> account;
+        Layout layout = plan(program, Geometry.parse("nodes = 1"), 1, booked).layout();
+
+        assertThat(rehearsal.run(layout, -1, 1, _ -> budget, scratch)).isEqualTo(rehearsal.expected(-1));
+        assertThat(account.heldBytes()).as("what the run has touched").isLessThanOrEqualTo(booked);
     }
 
     private static boolean isAccepted(Program program, Geometry geometry, long budget) {

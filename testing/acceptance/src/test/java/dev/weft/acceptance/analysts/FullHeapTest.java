@@ -11,6 +11,7 @@ import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
+import io.trino.jdbc.TrinoConnection;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -143,6 +145,22 @@ final class FullHeapTest {
                     + " FROM TABLE(sequence(1, 2)) t(n)";
             assertThatThrownBy(() -> sql.rows(query)).hasMessageContaining("at most 256 bytes");
         }
+    }
+
+    /** The date library keeps the names of months for each language that it has met. */
+    @Test
+    void madeUpLanguagesLeaveNothingBehind() throws SQLException {
+        String symbols = "org.joda.time.chrono.GJLocaleSymbols";
+        long before = instances(cluster.node(0), symbols);
+        for (int each = 0; each < 20; each++) {
+            try (Sql own = cluster.connect()) {
+                own.connection().unwrap(TrinoConnection.class).setLocale(Locale.forLanguageTag("de-AT-x-made" + each));
+                assertThat(own.column("SELECT format_datetime(TIMESTAMP '2026-01-01', 'MMMM')"))
+                        .containsExactly("Jänner");
+            }
+        }
+
+        assertThat(instances(cluster.node(0), symbols)).isLessThanOrEqualTo(before + 1);
     }
 
     @Test

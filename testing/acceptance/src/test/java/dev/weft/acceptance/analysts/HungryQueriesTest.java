@@ -199,6 +199,25 @@ final class HungryQueriesTest {
         sql.execute("DROP MODEL ambush");
     }
 
+    /** The gateway does not try an early iteration that is large only by its batch, so only the node meets its millions of tasks. */
+    @Test
+    void soDoesOneThatOnlyTheNodeMeets() {
+        sql.execute("""
+                CREATE MODEL hidden_ambush WITH (batch_size = 1000000)
+                AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
+                USING RECURSIVE
+                w[0] AS (random_blocks(4, 4)),
+                w[1] AS (w[0] + mean(matmul(features[1], random_blocks(feature_width, 8000000)))),
+                w[i:2...] AS (tanh(w[i-1]) + mean(features[i]))""");
+
+        assertThatThrownBy(() -> sql.rows("TRAIN MODEL hidden_ambush FOR 10 ITERATIONS WITH (nodes = 1)"))
+                .hasMessageContaining("Planning the program reached a node's memory limit");
+        assertThat(sql.column("SELECT state FROM system.jobs WHERE model = 'hidden_ambush'"))
+                .as("the gateway accepted it")
+                .containsExactly("failed");
+        sql.execute("DROP MODEL hidden_ambush");
+    }
+
     /** The model's 69 MB are more than a node caches, so each node computes for the other. */
     @Test
     void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheQuota() {

@@ -66,6 +66,7 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
     }
 
     private void admit(ContainerRequestContext request, String user) throws IOException {
+        Languages.keepToListed(request.getHeaders());
         long headerBytes = request.getHeaders().values().stream()
                         .flatMap(List::stream)
                         .mapToLong(String::length)
