@@ -13,6 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /** What the documents point at must be there, also after a move or a new heading. */
 final class ReferencesTest {
+    private static final String BUGS = "journal/bugs";
+    private static final Pattern BUG_LINK = Pattern.compile("]\\(" + BUGS + "/([a-z0-9-]+)\\.md\\)");
+    private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\(\\s*value = \"([^\"]+)\"");
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
     private static final Pattern EMPTY_TABLE = Pattern.compile("(?m)^(\\|[-:|]+\\|)$(?!\\n\\|)");
@@ -22,7 +25,7 @@ final class ReferencesTest {
     @Test
     void linksLeadToAFileAndAHeading() throws IOException {
         List<String> broken = new ArrayList<>();
-        for (Document document : Document.in(".", "docs", "journal")) {
+        for (Document document : Document.in(".", "docs", "journal", BUGS)) {
             document.find(LINK).stream()
                     .filter(link -> !leadsSomewhere(document, link))
                     .forEach(link -> broken.add(document + ": " + link));
@@ -45,14 +48,14 @@ final class ReferencesTest {
 
     @Test
     void everyTableHasRows() throws IOException {
-        assertThat(Document.in(".", "docs", "journal"))
+        assertThat(Document.in(".", "docs", "journal", BUGS))
                 .filteredOn(document -> !document.find(EMPTY_TABLE).isEmpty())
                 .isEmpty();
     }
 
     @Test
     void everyPageIsInItsFoldersIndex() throws IOException {
-        for (String folder : List.of("docs", "journal")) {
+        for (String folder : List.of("docs", "journal", BUGS)) {
             var index = new Document(Path.of(folder, "README.md"));
             List<String> pages = Document.in(folder).stream()
                     .filter(page -> !page.equals(index))
@@ -63,6 +66,22 @@ final class ReferencesTest {
                     .as("the links in %s", index)
                     .containsAll(pages);
         }
+    }
+
+    @Test
+    void eachOpenBugHasATestThatShowsItAndALineInTheReadme() throws IOException {
+        List<String> open = Document.in(BUGS).stream()
+                .filter(bug -> bug.text().contains("**State:** open"))
+                .map(bug -> bug.path().getFileName().toString().replace(".md", ""))
+                .toList();
+        List<String> shown = sources().stream()
+                .flatMap(source -> new Document(source).find(KNOWN_BUG).stream())
+                .toList();
+
+        assertThat(shown).as("the tests that are expected to fail").hasSameElementsAs(open);
+        assertThat(new Document(Path.of("README.md")).find(BUG_LINK))
+                .as("the README's known issues")
+                .hasSameElementsAs(open);
     }
 
     private static boolean leadsSomewhere(Document from, String link) {
