@@ -14,8 +14,9 @@ final class FarDatesTest {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("far_dates")) {
             sql.execute("CREATE TABLE events AS SELECT TIMESTAMP '2026-03-01 10:00:00.000' AS at");
 
-            assertThat(sql.longValue(
-                            "SELECT count(*) FROM events WHERE date_trunc('year', CAST(at AS date)) < DATE '5881580-07-11'"))
+            assertThat(
+                            sql.longValue(
+                                    "SELECT count(*) FROM events WHERE date_trunc('year', CAST(at AS date)) < DATE '5881580-07-11'"))
                     .isOne();
         }
     }
