@@ -77,7 +77,7 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `ExecutorTest`: odd seeds of the keyed cases expect 2,000 keys in an example | **As strict.** The bits must still be the reference's, now also with divided lookups. Even seeds are as they were |
 | `LoneGatewayTest` was rewritten, since a torn entry no longer stops the only gateway | **Stricter.** The old case tore a confirmed entry, and remains with the same demands. Three more kinds of damage were added, the refused log must be untouched, and no revision may be used twice |
 | `RecoveryTest` frees a file and collects before the loss, and no longer recovers once all nodes have started | **Stricter.** Every assertion remains, and one was added. `weft recover` now fails when no gateway waits, so the old order was wrong. The reviewer moved its helpers to `RecoverableCluster`, unchanged |
-| `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **Weaker, and repaired.** Any crash of the command would have passed, if a later try worked. Now only its two refusals are forgiven, and the catalog must still come back in time |
+| `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **About as strict as it was, which is less than it looks.** `Rig.recoverCatalog` now throws for all but the command's two refusals. But its only caller waits in `Await.until`, which tries again after any exception, as it did on ad0d0f4c. So a crash of the command passes if a later try works, as it always has. The catalog must still come back in time |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
 
 The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.
@@ -98,6 +98,10 @@ if it was stopped or timed, its result's last probe failed, and a file that it c
 Three tests changed with the limits on memory. `KeyedRehearsal` is **as strict**: only examples from the 3,000th on get large bags, and the bits must still be the reference's. `TrinoOverridesTest` is **as strict**: it reads one more table of its page, and still
 demands that every replaced part is listed. The ambush of `HungryQueriesTest` had become **weaker**, although only its comment changed: the gateway now refuses that program, so nothing tested the nodes' watch over their own planning. A second ambush, which
 the gateway must accept, does so again.
+
+Three of those repairs were then read by someone who had written none of them. The referee is **stricter** than after aeaab51a: each excuse that is left implies the old one, except that a timed job may be withheld after a probe that really failed,
+and two checks are new. It still lets pass a job without a holdout that publishes after a failed probe, since it asks only that there was one. `Simulation.recover` is **stricter**: it gained a check and lost none, though it asks only that all disks were
+replaced, not that they went together. The repair of `Rig.recoverCatalog` is **as strict as ad0d0f4c, and no stricter**, for the reason in the table. No limit, timing, workload or seed changed in any of the three.
 
 ## A profile that went missing
 

@@ -13,3 +13,5 @@
 **Fix.** Any other subquery is aggregated beside each row, which Trino can plan over an `UNNEST`. So `IN` and `NOT IN` of rows and arrays work there now too.
 
 **Cost.** None.
+
+**Second look.** `ALL` and `IN` were run over an empty list, a NULL list and a list with a NULL, and for a NULL array. All were right.

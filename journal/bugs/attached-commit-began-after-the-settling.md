@@ -13,3 +13,5 @@
 **Fix.** After the wait the gateway reads the catalog through a majority, and waits again if the user has settled meanwhile. [A commit that has begun](attached-commit-outlives-the-settling.md) is still not held back.
 
 **Cost.** One more read of the catalog for each commit to an attached catalog. Without a majority of the gateways such a write fails with `CATALOG_UNAVAILABLE`.
+
+**Second look.** By reading, the read through a majority is the last step before the commit, and a wait that follows a new settling is followed by another read. Nothing was found beyond the open bug.

@@ -13,3 +13,5 @@
 **Fix.** It ends one at either, as Trino does.
 
 **Cost.** None.
+
+**Second look.** By reading, a comment that ends in both characters, or with the text, is skipped rightly too.

@@ -14,3 +14,5 @@
 They need not end the node: by reading, the leader throws its counts away after such a failure, a holder's list is marked as broken until its edit is whole, and a copy is installed by one rename. Other handlers and loops still only log the error, so that one request for a huge array ends no node.
 
 **Cost.** A gateway also ends if, at those moments, it cannot get a thread or a direct buffer.
+
+**Second look.** By reading, the replica is stopped before the error is passed on, so a half-applied entry lets no answer out. The parsing of an entry lies outside that guard, but has changed nothing yet.

@@ -13,3 +13,5 @@
 **Fix.** It now also keeps and sends back session properties and prepared statements, and forgets them when it is told to.
 
 **Cost.** None.
+
+**Second look.** By reading, several settings in one answer are kept apart, and commas within values stay encoded. Nothing was found.

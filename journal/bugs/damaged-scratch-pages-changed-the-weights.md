@@ -15,3 +15,5 @@ The checksums stay on the heap: one that lay beside its row would go back in tim
 The cousins had the same fault, and are mended: the hash index of the vectors, and a scan's two temporary files, for drawn rows and for held-out rows (`ScratchExtent`). So had [the spills of queries](damaged-spills-changed-answers.md). All six tests were seen to fail first.
 
 **Cost.** Each access to a paged vector copies and checks at least 1 kB, and each read of a paged row at least 256 bytes. The checksums take 1/256 and 1/64 of those files' sizes on the heap. What fits in memory is not checked. The loss of speed was not measured.
+
+**Second look.** By reading, every use of the two mapped files goes through a checked copy, memory that is used again gets new checksums, and a segment is read only after all its writers have ended. The reused buffer for a replaced row is copied before it changes. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** The documents give the formula, and the script checks it. The ids were right, so the script passes without the fix too.
 
 **Cost.** None.
+
+**Second look.** By reading, the script demands that the formula finds all 300 keys. It guards the ids; nothing compares it with the text of the documents.

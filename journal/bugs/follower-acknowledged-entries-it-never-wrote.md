@@ -14,3 +14,5 @@ So a change could be confirmed that only its leader held, and the follower could
 **Fix.** A replica takes entries and images one message at a time, so nothing is being written when Ratis looks. A message whose turn does not come in three seconds fails, and its leader sends it again. Heartbeats do not wait.
 
 **Cost.** None that was measured. A leader already waited for each answer before it sent more.
+
+**Second look.** By reading, beside Ratis's own code: a call returns only after its entries are written and forgotten, and its wait cannot be interrupted, so the next message never meets one that is under way. A message whose turn does not come fails before Ratis sees it.

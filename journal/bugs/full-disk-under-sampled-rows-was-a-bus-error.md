@@ -13,3 +13,5 @@
 **Fix.** Mapped memory comes from `TemporaryFile`, which writes it first and keeps to the reserve, so the job waits and names the disk. A copy whose read failed counts again once it reads well. The first test is of the new class, and was not seen to fail without the fix.
 
 **Cost.** A segment of over 48 MB is written with zeros before it is filled. That was not measured.
+
+**Second look.** By reading, both mapped scratch files grow only by written zeros, and a segment that cannot get its room releases what it took. A file system that compresses or copies on write does not keep room for written zeros; none was tried.

@@ -13,3 +13,5 @@
 **Fix.** `LeaderHandover` also passes it to a gateway whose engine has been up for three seconds while the leader's has not. The test was seen to fail first.
 
 **Cost.** A cluster whose gateways start unevenly may change its leader once more.
+
+**Second look.** By reading, the lead goes only to a gateway that is ready and has no trouble with its disk, so the two reasons for a handover cannot pass it back and forth. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** In a transaction, a right must hold both at its snapshot and now. That also covers rows that were deleted before a grant, and a user who becomes an administrator.
 
 **Cost.** A right that is granted during a transaction takes a new transaction, as it did before.
+
+**Second look.** By reading, roles, grants and the rights of an administrator are all held against both moments. Ownership is not, but it cannot be handed over, and an object that was made again under the same name is judged by its old owner.

@@ -13,3 +13,5 @@
 **Fix.** It takes them of what the heap can hold at the moment. The test failed without that. Our first version compared what one collection had left with the size of the heap after the next, which had shrunk it, and a healthy node was lost in `HungryQueriesTest.soDoesOneThatOnlyTheNodeMeets`, to judge by its log of collections. Both figures now come from the same collection.
 
 **Cost.** Such a node now ends where it might have gone on.
+
+**Second look.** By reading, the capacity is never taken to be less than the limit of the old generation, or under G1 than the heap's own, so a heap that has merely not grown yet ends no node. Nothing was run.

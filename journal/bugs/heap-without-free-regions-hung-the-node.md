@@ -13,3 +13,5 @@
 **Fix.** Under G1 a node holds two `SpareRegions` softly. The collector takes them back before it fails an allocation, and `Heap` then counts as crowded, and as full unless four regions can be had after a collection. So the guard stops the query, and has room to do so. The handler allocates nothing. The statement hung a node without the fix and fails alone with it; the two tests were written afterwards and were not run without it. Many threads that all allocate such arrays at once may use up two regions before any comes to a check, and the node then ends.
 
 **Cost.** 16 MB of the heap under G1, of which half is touched. A request for one huge array costs a further full collection.
+
+**Second look.** By reading, regions that one huge array has spent are taken again at the next measurement, and a heap that is under half full never counts as full. Nothing was run.

@@ -13,3 +13,5 @@
 **Fix.** An Iceberg table in a folder has the checksums compared for the columns that a statement reads, which are found by their numbers. Tables of a catalog service get the check of values, whose test was not run without the fix. [Their checksums](catalog-service-deletes-foreign-files.md) are now compared too, but not those of Iceberg's delete files.
 
 **Cost.** For each split, the footer and one page header for each column are read once more, and pages with checksums twice. The effect on speed was not measured.
+
+**Second look.** By reading, a renamed column is found by its number, one without a number is checked in any case, and the check covers the split's own row groups. Files of ORC and Avro, and encrypted ones, get no such comparison.

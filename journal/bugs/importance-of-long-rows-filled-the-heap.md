@@ -13,3 +13,5 @@
 **Fix.** `RowSample` is bounded by its bytes, and its bags are [scored in pieces](scoring-bags-ended-nodes.md). Without the fix the tests failed, but on a cluster that other failing tests had shared, so not each for its own reason alone.
 
 **Cost.** The importance of long values is measured on fewer rows, which `row_count` shows.
+
+**Second look.** By reading, both the rows of the lowest ranks and the common ones are bounded by bytes, except that two rows are always kept. Nothing was found.

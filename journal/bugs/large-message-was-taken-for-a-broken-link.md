@@ -13,3 +13,5 @@
 **Fix.** Both ends share one limit, the 2 GB that a buffer can hold. The sender refuses more, for keys and for blocks alike, with a message that says what to change. That is no fault of the cluster, so it fails the job in its third attempt. No job with a message of over 2 GB was run. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** None.
+
+**Second look.** By reading, both kinds of message take their length from the one check, and the receiver accepts exactly what that lets through. No large message was sent.

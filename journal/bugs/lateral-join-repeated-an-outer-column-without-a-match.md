@@ -13,3 +13,5 @@
 **Fix.** Where NULLs can take the place of a subquery's row, such a column is kept apart by a cast to its own type. The wrong answer and the errors were seen by hand before the fix, with queries like the script's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** About thirty lateral joins and scalar subqueries that repeat an outer column were run on this build and on ad0d0f4c. Three wrong answers and one internal error became right, and none that had worked is now refused; most are unsupported in both.

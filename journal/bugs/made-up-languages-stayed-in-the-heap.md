@@ -13,3 +13,5 @@
 **Fix.** `Languages` replaces a language that the JDK does not list by the nearest that it does, of which there are about a thousand. The test was not run without the fix.
 
 **Cost.** The extensions of a language tag, such as `-u-nu-thai`, are ignored unless the JDK lists the whole tag.
+
+**Second look.** By reading, every tag, also a malformed or a purely private one, ends as a listed language or as none.

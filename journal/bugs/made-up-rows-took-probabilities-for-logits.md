@@ -14,3 +14,5 @@
 The models of ad0d0f4c that showed it predict their old bits again. The fault was seen with these models, and the script was run only with the fix.
 
 **Cost.** A program whose only inputs are numbers that are not standardised is judged by one row. If its logits sum to 1 there, within 0.001, each of its rows is judged by itself.
+
+**Second look.** By reading, every kind of feature has at least one input, and the rows depend on nothing but the encoding, so all nodes judge a version alike. Nothing was found beyond the cost above.

@@ -13,3 +13,5 @@
 **Fix.** The command in a call is parsed together with the call. A parameter in the call is refused, and so are the two statements inside `EXPLAIN` or `PREPARE` that Trino would not run there anyway.
 
 **Cost.** `run_command` takes no parameters, and `CREATE CATALOG` cannot be explained.
+
+**Second look.** By reading, the refusals come during parsing, reach through any depth of `EXPLAIN` and `PREPARE`, and leave alone a parameter outside the call. No further spelling was run.

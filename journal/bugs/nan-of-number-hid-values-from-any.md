@@ -13,3 +13,5 @@
 **Fix.** `SubqueryComparisons` ranks NaN for `ANY` over NUMBER, as it did for `ALL`.
 
 **Cost.** Such a comparison compares small rows instead of numbers.
+
+**Second look.** Eleven comparisons with `ANY` and `ALL` were run, with NaN on either side and with NULL. All were right.

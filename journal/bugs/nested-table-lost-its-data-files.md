@@ -13,3 +13,5 @@
 **Fix.** `TableFolder` leaves out every subfolder that has versions of its own, except for files that the table itself names.
 
 **Cost.** None.
+
+**Second look.** By reading, a table at any depth is spared, also one whose folder is `data` itself. One that has not yet committed its first version cannot be recognised.

@@ -13,3 +13,5 @@
 **Fix.** A gateway notes the catalog's revision as each statement arrives, and `OwnQueriesTable` leaves out what came before the account. Dropping such a role puts the record back. A statement of the dropped user that is still running can be killed by the new one, if she guesses its id.
 
 **Cost.** None.
+
+**Second look.** By reading, a statement that expires during the listing is left out, and one whose arrival is not yet noted has only just come. Nothing was found beyond the limit above.

@@ -13,3 +13,5 @@
 **Fix.** The name of the inputs' file holds the revision at which it was written, just after the fitting, and that now bounds the date. A backup writes the date into the model's rights. For a backup of an earlier release, `weft restore` does that before it renames the file. The date is still lost if an earlier release has already restored such a clone, and a view that was replaced during the very fitting counts as older.
 
 **Cost.** None.
+
+**Second look.** By reading, the new bound can only make inputs older, which hides more, and a restore dates the models before it renames their files. Nothing was found beyond the limits above.

@@ -13,3 +13,5 @@
 **Fix.** `BoundedSpills` asks `DiskReserve` as each page is spilled, and fails the query. In the reproduction 466 MB stayed free, and the job kept its attempt. The test is of the new class, and was not seen to fail without the fix.
 
 **Cost.** A node's queries together may spill about four fifths of what is free above 320 MB.
+
+**Second look.** By reading, all of a node's spill files share one `DiskReserve` and are charged by what the whole node has spilled, so many queries get no further than one. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** The limit is the format's own, and the header's [memory is accounted for](header-of-an-import-ended-the-gateway.md). The test was not run without the fix.
 
 **Cost.** None.
+
+**Second look.** By reading, the limit is the format's 100 MB. A model about six times as wide would exceed it; none was tried.

@@ -13,3 +13,5 @@
 **Fix.** `RefusedRequests` answers any such user's error with 403 and its reason, which the audit log records as a refusal.
 
 **Cost.** None.
+
+**Second look.** By reading, only a user's error shows its message; any other still gives 500 without one.

@@ -13,3 +13,5 @@
 **Fix.** A restore clears it, since a backup holds no jobs.
 
 **Cost.** None.
+
+**Second look.** By reading, the revision is used only for jobs and the list of queries, of which a backup holds neither, so clearing it opens nothing.

@@ -13,3 +13,5 @@
 **Fix.** In a cluster of several machines a restore now gets two copies or fails. Each version records no more copies than the restore's worst file got, which is 1 on a single machine. A restore with versions also hears from a majority of all members first; no test shows that. Without the fix the test fails at an earlier line, so its check of `min_copies` was not seen to fail.
 
 **Cost.** None.
+
+**Second look.** By reading, manifests count towards the worst file as data does, and the number is taken only after the last file is written. It is also raised from 1 to 2 where no file fell short.

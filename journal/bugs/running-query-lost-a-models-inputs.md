@@ -13,3 +13,5 @@
 **Fix.** Those two tables now note the model's record as read.
 
 **Cost.** None.
+
+**Second look.** By reading, the model's record is noted for both tables that read the encoding, whichever version is asked for. Nothing was found.

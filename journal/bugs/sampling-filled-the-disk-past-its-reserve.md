@@ -13,3 +13,5 @@
 **Fix.** Sampled rows, held-out rows, segments, vectors and the executor's spills all use `TemporaryFile`, which asks `DiskReserve` before it grows. Scratch stops above the reserve, by 64 MB and a quarter of its own size, so the node goes on taking files. The job stalls and names the full disk. The tests are of the new class and of its use, so they were not seen to fail without the fix.
 
 **Cost.** A job needs over 320 MB free on a node to write any scratch file there.
+
+**Second look.** By reading, each file may grow by 2 MB between two looks at the disk, which the 64 MB above the reserve cover for some thirty files at once. The test of the architecture notices only a scratch file that is opened with `DELETE_ON_CLOSE`.

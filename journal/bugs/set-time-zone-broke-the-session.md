@@ -13,3 +13,5 @@
 **Fix.** `SessionProperties` allows it.
 
 **Cost.** None.
+
+**Second look.** On a running node, the property took effect when it was sent as a header, and a made-up zone was refused by its name.

@@ -13,3 +13,5 @@
 **Fix.** With that option, the launcher first asks the program whether this node is among the gateways. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** A node with that option starts one more short-lived JVM.
+
+**Second look.** By reading, the question is answered before the node opens anything, and a probe that fails leaves the old behaviour. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `BackgroundStarts` starts a run on a thread of its own, and the call answers within two seconds that the node is still starting. The driver counts that as a sign of life. A failed early scan is logged. The cousin, the sorting of a segment of sampled rows, has left its virtual thread too. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
 
 **Cost.** The answer to `job.start` has three values in place of two, so nodes of this build and of older ones cannot share a job.
+
+**Second look.** By reading, a start that ends after its attempt was closed is refused, and one that never ends does not hold the job for ever, since a sign of life is not progress. Nothing was found.

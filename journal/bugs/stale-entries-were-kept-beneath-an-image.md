@@ -14,3 +14,5 @@ It would have applied them at a start that found the image damaged, or sent them
 **Fix.** Before an image is taken, a log that has another term at the image's index is cut there, so that Ratis drops the rest. A log that agrees is kept. A folder that an older release has left in this state is not mended; its stale entries go when their segment is purged.
 
 **Cost.** None.
+
+**Second look.** By reading, beside Ratis's own code: the cut happens only in the sender's term and above the commit index, and takes only entries that can never be committed, so an image that then fails to arrive loses nothing. The made-up heartbeat cannot raise the commit index.

@@ -13,3 +13,5 @@
 **Fix.** One that has been behind for a minute counts as down: the files from before then are kept, and later ones are collected.
 
 **Cost.** A gateway that needs over a minute to catch up is exposed like one that returns: if it loses all the others on its way, it may name files that are gone.
+
+**Second look.** By reading, a gateway that becomes stuck keeps the last bound that it had while it was catching up, and a new leader starts from a later one, which only keeps more. Nothing was found beyond the cost above.

@@ -15,3 +15,5 @@ The error was `NOT_SUPPORTED`, "Name a version by its number", although tags are
 The test was not run without the fix; the record of the run shows the old error for such a statement.
 
 **Cost.** None.
+
+**Second look.** On a running node, a tag of a missing model gave the missing schema, and a tag of an ordinary table still asked for a number.

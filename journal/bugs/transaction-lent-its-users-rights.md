@@ -13,3 +13,5 @@
 **Fix.** A statement in a transaction that another user started is refused before it gets a session, so it cannot abort that transaction either.
 
 **Cost.** Where no password is asked, too, a client cannot change its user's name during a transaction.
+
+**Second look.** By reading, the check lies where each statement gets its session, and an owner is forgotten only once the transaction no longer exists. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** It is renamed over the link's target, with that file's permissions. Names such as `/dev/stdout` are written to and never replaced, which has no test.
 
 **Cost.** None.
+
+**Second look.** Tried by hand, **a link whose target does not exist yet is still replaced** by the new file, and the target is not made. No rows are lost. It has no test.

@@ -13,3 +13,5 @@
 **Fix.** `weft unload` refuses the row, and names the formats that can hold it. The bug was seen by hand; the test was not run without the fix.
 
 **Cost.** That refusal.
+
+**Second look.** By reading, only CSV of several columns is refused, and never for a row that holds a NULL. A file that was there before stays as it was.

@@ -13,3 +13,5 @@
 **Fix.** It names them by position first, as the query of a slice does. The fault was seen with that statement, and the script was run only with the fix.
 
 **Cost.** Such a source is analysed once more for each scan.
+
+**Second look.** By reading, the columns are named for small sources as for sliced ones. Nothing was found.

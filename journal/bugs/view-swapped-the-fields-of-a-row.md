@@ -13,3 +13,5 @@
 **Fix.** The view is stale if a field has another name, at any depth. Case does not count.
 
 **Cost.** A view also fails until it is replaced when a field was merely renamed.
+
+**Second look.** Fields were swapped within an array and within a map, on a running node. Both views were refused as stale.

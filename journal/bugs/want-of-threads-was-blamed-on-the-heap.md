@@ -13,3 +13,5 @@
 **Fix.** The last words tell the two apart. The node still ends, since the thread that asked has died half way through its work. The test failed without the fix.
 
 **Cost.** None.
+
+**Second look.** By reading, only the message depends on the error's text, and the node ends in the same cases as before.

@@ -13,3 +13,5 @@
 **Fix.** Every withdrawal has a marker from before it checks whose version it is until after the deletion. A creation is also confirmed only if its version is still there after it has looked for markers.
 
 **Cost.** A creation reads its version once more. A gateway that dies in a withdrawal leaves a marker, as it does in a commit.
+
+**Second look.** By reading, a next table either meets the marker and is not confirmed, or was there before it, and is then not taken for the withdrawer's own. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** Every node gets it.
 
 **Cost.** None.
+
+**Second look.** By reading, the setting is made in one place, whatever the node's role.

@@ -14,3 +14,5 @@
 What is left is part of [the open bug](writes-are-lost-if-disks-replaced-in-turn-return-together.md).
 
 **Cost.** Nodes that never replaced a disk may get more than their share of new files. A writer reads the catalog once more after each change of the members.
+
+**Second look.** By reading, the exchange keeps a group's size and its different machines, cannot take away its only steady member, and gives every writer the same group for a key. It never refuses a write; while no node with its first disk is up, it does nothing.
