@@ -16,4 +16,4 @@ All this was tried only against the stand-in for a REST server. No Hive metastor
 
 **Cost.** A drop and a search for orphans list the table's folder and read each of its versions. A drop needs keys that may list and delete there, and leaves the files that the table keeps outside its folder, or all that remain if the gateway dies halfway. A table of Amazon's S3 Tables, whose bucket holds nothing else, is still purged by the service. Parquet pages that have checksums are read twice.
 
-**Second look.** By reading, **one case still loses data.** With a Hive metastore or Glue, a table whose versions are all gone is dropped by its folder. If another table has since been made there, `ServedFolder` sees the versions of only one table, takes them for the dropped one's, and deletes that other table. It was not run, and has no test.
+**Second look.** By reading, **one case still loses data.** With a Hive metastore or Glue, a table whose versions are all gone is dropped by its folder. If another table has since been made there, `ServedFolder` sees the versions of only one table, takes them for the dropped one's, and deletes that other table. That is [an open bug](drop-of-a-damaged-table-deletes-its-successor.md).
