@@ -103,6 +103,9 @@ Three of those repairs were then read by someone who had written none of them. T
 and two checks are new. It still lets pass a job without a holdout that publishes after a failed probe, since it asks only that there was one. `Simulation.recover` is **stricter**: it gained a check and lost none, though it asks only that all disks were
 replaced, not that they went together. The repair of `Rig.recoverCatalog` is **as strict as ad0d0f4c, and no stricter**, for the reason in the table. No limit, timing, workload or seed changed in any of the three.
 
+The planted bugs `doubled-firing` and `false-refusal` were fitted to the code around them (b52b8a7d). They are **as strict**: the lines that they add and remove, their promises and their runs are the same, and both apply, to the step that moves a schedule on
+and to the one that follows a commit. The reviewer did not run them.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

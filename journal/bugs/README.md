@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 241, 221 are fixed and 20 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 242, 221 are fixed and 21 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -162,6 +162,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
+| LOSS | [Through a Hive metastore or Glue, dropping a table that has lost all its versions deletes a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | **open** |
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
 | LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
 | LOSS | [Iceberg confirmed a write whose files only one node could see](iceberg-committed-files-that-it-could-not-see.md) | E24 | fixed |
