@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 242, 221 are fixed and 21 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 243, 221 are fixed and 22 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -87,6 +87,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
+| PROMISE | [Comparing a truncated time with a constant in its type's first year fails](truncated-time-compared-with-the-first-year-fails.md) |  | **open** |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
 

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Second look.** The last year was run with five precisions, and was right. **The first year still fails:** `date_trunc('year', d) >= DATE '-5877641-06-24'` gives an internal error, and the like with `TIMESTAMP '-290308-12-25 00:00:00'` gives "long overflow". No answer was wrong. It has no test.
+**Second look.** The last year was run with five precisions, and was right. **The first year still fails:** `date_trunc('year', d) >= DATE '-5877641-06-24'` gives an internal error, and the like with `TIMESTAMP '-290308-12-25 00:00:00'` gives "long overflow". No answer was wrong. That is [a bug of its own](truncated-time-compared-with-the-first-year-fails.md).

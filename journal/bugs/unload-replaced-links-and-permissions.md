@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Second look.** Tried by hand, **a link whose target does not exist yet is still replaced** by the new file, and the target is not made. No rows are lost. It has no test.
+**Second look.** Tried by hand, a link whose target did not exist yet was still replaced by the new file. Such a link is now followed too, which `UnloadTest.aLinkToAFileThatIsStillToBeMadeIsKept` shows.

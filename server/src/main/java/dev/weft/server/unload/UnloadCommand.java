@@ -75,7 +75,7 @@ public final class UnloadCommand implements Callable<Integer> {
             return 0;
         }
         // A link keeps leading to the file, and the file keeps its permissions.
-        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path target = behindLinks(file);
         Path partial = target.resolveSibling(
                 target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
@@ -91,6 +91,16 @@ public final class UnloadCommand implements Callable<Integer> {
         DurableFiles.rename(partial, target);
         System.out.printf(Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
         return 0;
+    }
+
+    /** Where a name leads, even if no file is there yet. For links that form a loop, {@code toRealPath} throws. */
+    private static Path behindLinks(Path name) throws IOException {
+        if (!Files.notExists(name)) {
+            return name.toRealPath();
+        }
+        return Files.isSymbolicLink(name)
+                ? behindLinks(name.resolveSibling(Files.readSymbolicLink(name)))
+                : name.toAbsolutePath();
     }
 
     private long unload(Gateway gateway, OutputStream out) throws IOException, InterruptedException {

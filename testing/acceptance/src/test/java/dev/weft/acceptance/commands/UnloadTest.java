@@ -118,6 +118,14 @@ final class UnloadTest {
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
     }
 
+    @Test
+    void aLinkToAFileThatIsStillToBeMadeIsKept() throws IOException {
+        Path link = Files.createSymbolicLink(dir.resolve("next.csv"), Path.of("tomorrow.csv"));
+        unload("--query=SELECT 1 x", "next.csv").orThrow();
+        assertThat(link).isSymbolicLink();
+        assertThat(dir.resolve("tomorrow.csv")).hasContent("x\n1\n");
+    }
+
     private Command unload(String source, String file) {
         return LocalCluster.shared().weft("unload", source, dir.resolve(file).toString());
     }

@@ -20,4 +20,17 @@ final class FarDatesTest {
                     .isOne();
         }
     }
+
+    @Test
+    @KnownBug(value = "truncated-time-compared-with-the-first-year-fails", failsWith = "long overflow")
+    void theYearOfATimestampIsAfterTheFirstThatItsTypeCanHold() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("early_dates")) {
+            sql.execute("CREATE TABLE events AS SELECT TIMESTAMP '2026-03-01 10:00:00.000' AS at");
+
+            assertThat(
+                            sql.longValue(
+                                    "SELECT count(*) FROM events WHERE date_trunc('year', at) >= TIMESTAMP '-290308-12-25 00:00:00'"))
+                    .isOne();
+        }
+    }
 }
