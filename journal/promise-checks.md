@@ -38,3 +38,23 @@ Two things were left as they are, since their messages are right. A file out of 
 | 70703 | Two kills and a pause of the only gateway | 65, 140 and 110 s until a commit was seen | The gateway took 23 to 31 s to start, and further faults, among them another kill, fell into these waits. Not traced beyond that |
 
 After storms, recoveries and the loss of all power, a commit took up to 65 s and a read up to 142 s, which includes the wait at gateways that were starting.
+
+### The reproductions
+
+All 162 reproductions of the outside check ran once on f3b74ef, eleven at a time beside the test suite, at a load of 70 to 200. 161 held, and none was undecided.
+The one that is still broken is H4, [a restart while a gateway is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md). J2 went back to ad0d0f4c in this run, and to 93ebad7 in an earlier one.
+C9, G20, H1, H3, I1, J1 and J3 depend on timing, so their passing proves little. The last fixes of attached catalogs, of full heaps and of `weft unload` came after that commit.
+
+The suite failed twice on the way, apart from mistakes in new tests. Two planted bugs no longer fitted the code around them. And at a load of 200, the nodes of `GuardedClusterTest` were
+still starting after the three minutes that it allows; its limit is unchanged.
+
+### Seen, but not yet shown by a test
+
+Each of these was seen once or only read, and is the next thing to reproduce.
+
+- A job whose source's scan hit the memory limit every time stayed `stalled` through more than ten tries. Some tries ended with "A node reached its memory limit", which counts as a fault that may pass.
+- After a gateway was paused and `SETTLE WRITES` was sent, other inserts into the same table through that gateway were slow. A fenced write seems to [hold its table's turn](bugs/write-committed-after-the-look.md) while it waits for its client.
+- A gateway that dies between publishing and withdrawing an attached table's first version can leave [a table that was never confirmed](bugs/drop-deleted-the-files-of-a-new-table.md), and that gives errors.
+- A stopped job gives up a last save that takes over three times its estimate, and with it the unsaved iterations.
+- A job's own check of its held-out rows can be refused memory that the job itself holds, if the pass needs over 32 MB.
+- A user who has a dropped user's name can kill that user's still running query, if she guesses its id.
