@@ -12,6 +12,6 @@
 
 **Fix.** `FolderScrubber` reads them every ten seconds, or less often if they are large, and saves a fresh image from memory if one is damaged. For the cousin, a rotten segment that a follower needs, the leader also reopens its replica, which then starts without that segment.
 
-**Cost.** Up to a hundredth of one core on each gateway.
+**Cost.** Each gateway reads up to 2 MB a second of its own files.
 
-**Second look.** The scrubber was read, and nothing was found.
+**Second look.** The scrubber was read, and nothing was found. Repeating its test on busy cores then found [a fault](slow-check-put-off-the-next.md).

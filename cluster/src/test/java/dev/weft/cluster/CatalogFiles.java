@@ -126,6 +126,12 @@ record CatalogFiles(Path cluster) {
         };
     }
 
+    static void makePipes(List<Path> pipes) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("mkfifo"));
+        pipes.forEach(pipe -> command.add(pipe.toString()));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    }
+
     /** The gateway's first image hangs, and it applies nothing meanwhile, since the file is a pipe without a reader. */
     Fault hangFirstImage() throws IOException, InterruptedException {
         List<Path> pipes = IntStream.range(1, 30)
@@ -133,9 +139,7 @@ record CatalogFiles(Path cluster) {
                 .flatMap(term -> IntStream.range(63, 75)
                         .mapToObj(index -> logs().resolveSibling("sm/draft-snapshot.%d_%d.tmp".formatted(term, index))))
                 .toList();
-        List<String> command = new ArrayList<>(List.of("mkfifo"));
-        pipes.forEach(pipe -> command.add(pipe.toString()));
-        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        makePipes(pipes);
         return () -> {
             for (Path pipe : pipes) {
                 try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {

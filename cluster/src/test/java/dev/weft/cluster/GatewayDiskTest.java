@@ -203,6 +203,28 @@ final class GatewayDiskTest {
         assertServes();
     }
 
+    /** The check reads a pipe, and so stands still for as long as the test holds that open. */
+    @Test
+    void aCheckOfTheFilesThatWasHeldUpDoesNotPutOffTheNext() throws Exception {
+        start(1);
+        Path pipe = files(0).logs().resolve("log_inprogress_9000");
+        CatalogFiles.makePipes(List.of(pipe));
+        Path image;
+        try (var _ = Files.newOutputStream(pipe)) {
+            Files.delete(pipe);
+            Thread.sleep(Duration.ofSeconds(2));
+            // This check began before there was an image, so only a later one can find the damage.
+            cluster.count(0, 70);
+            await("an image", () -> !files(0).images().isEmpty());
+            image = files(0).images().getFirst();
+        }
+        Files.write(image, new byte[0]);
+
+        await(
+                "a fresh image",
+                () -> files(0).images().stream().anyMatch(file -> file.toFile().length() > 0));
+    }
+
     /** The gateway cannot apply a change, first as the only one, and then as a follower of a leader that can. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

@@ -41,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private final Path root;
-    private final int basePort = TestPorts.reserve(8);
+    private final TestPorts ports = TestPorts.claim();
     private final Map<Integer, Launch> launches = new ConcurrentHashMap<>();
     private volatile List<Address> gateways;
     private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
@@ -64,7 +64,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     Address address(int number) {
-        return new Address("127.0.0.1", basePort + number);
+        return ports.address(number);
     }
 
     Path directory(int number) {
@@ -72,7 +72,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     NodeSettings.Builder settings(int number) {
-        return NodeSettings.builder(directory(number), gateways, basePort + number)
+        return NodeSettings.builder(directory(number), gateways, ports.first() + number)
                 .secret(SECRET)
                 .encrypt(true);
     }
@@ -246,6 +246,7 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         List.copyOf(launches.keySet()).forEach(this::stop);
+        ports.close();
     }
 
     private static boolean isPreVote(RpcMessage<?> request) {
@@ -273,7 +274,7 @@ public final class TestCluster implements AutoCloseable {
         @Override
         public <Q, R> RpcMessage<R> exchange(
                 Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
-            int other = peer.address().port() - basePort;
+            int other = peer.address().port() - ports.first();
             if (!blocked.test(self, other)) {
                 RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
                 if (endpoint.name().equals("raft.vote") && !isPreVote(request)) {

@@ -2,31 +2,62 @@ package dev.weft.cluster;
 
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Base ports for nodes under test, below the range that the system gives to outgoing connections. */
-public final class TestPorts {
+/**
+ * Eight consecutive base ports for nodes under test, below the range that the system gives to outgoing connections. They are
+ * claimed by listening on a port that such nodes do not use, so no other test takes them while their nodes are stopped.
+ */
+public final class TestPorts implements AutoCloseable {
     private static final int FIRST = 21_000;
-    private static final int COUNT = 200;
-    private static int next = ThreadLocalRandom.current().nextInt(COUNT);
+    private static final int WIDTH = 8;
+    private static final int RANGES = 25;
+    private static int next = ThreadLocalRandom.current().nextInt(RANGES);
 
-    private TestPorts() {}
+    private final int first;
+    private final ServerSocket claim;
 
-    /** The first of some consecutive base ports that are free now. */
-    public static synchronized int reserve(int count) {
-        for (int attempt = 0; attempt < COUNT; attempt++) {
-            next = next + count > COUNT ? 0 : next;
-            int first = FIRST + next;
-            next += count;
-            if (IntStream.range(first, first + count)
-                    .mapToObj(port -> new Address("127.0.0.1", port))
-                    .allMatch(address -> isFree(address.rpcPort()) && isFree(address.raftPort()))) {
-                return first;
+    private TestPorts(int first) throws IOException {
+        this.first = first;
+        claim = new ServerSocket(address(0).sparePort());
+    }
+
+    public static synchronized TestPorts claim() {
+        for (int attempt = 0; attempt < RANGES; attempt++) {
+            next = (next + 1) % RANGES;
+            try {
+                var ports = new TestPorts(FIRST + next * WIDTH);
+                if (IntStream.range(0, WIDTH)
+                        .mapToObj(ports::address)
+                        .allMatch(address -> isFree(address.rpcPort()) && isFree(address.raftPort()))) {
+                    return ports;
+                }
+                ports.close();
+            } catch (IOException _) {
+                // Another test has claimed these.
             }
         }
         throw new IllegalStateException("No ports are free");
+    }
+
+    public int first() {
+        return first;
+    }
+
+    public Address address(int number) {
+        return new Address("127.0.0.1", first + number);
+    }
+
+    @Override
+    public void close() {
+        try {
+            claim.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean isFree(int port) {

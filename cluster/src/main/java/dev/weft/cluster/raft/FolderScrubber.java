@@ -6,6 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -17,8 +18,8 @@ final class FolderScrubber implements AutoCloseable {
     private static final Logger log = Logger.get(FolderScrubber.class);
     private static final Duration PAUSE_MIN = Duration.ofSeconds(10);
 
-    /** A large catalog is read less often, so that this takes a hundredth of the time at most. */
-    private static final int PAUSE_PER_READ = 100;
+    /** A large catalog is read less often. How long a reading took has no say, since it may have been held up. */
+    private static final long BYTES_PER_SECOND = 2 << 20;
 
     private final CatalogFolder folder;
     private final BackgroundLoop loop;
@@ -31,18 +32,20 @@ final class FolderScrubber implements AutoCloseable {
     }
 
     private void scrub(Replica replica) {
-        long began = System.nanoTime();
         try {
             Optional<ImageFile> image = replica.image();
             long imageEnd =
                     image.map(ImageFile::position).orElse(LogPosition.NONE).index();
-            long damagedUpTo = folder.segments().stream()
+            List<LogSegmentFile> segments = folder.segments();
+            long damagedUpTo = segments.stream()
                     .filter(segment -> !segment.isWhole())
                     .mapToLong(segment -> segment.namedEnd().orElse(-1))
                     .max()
                     .orElse(-1);
             boolean imageDamaged = image.isPresent() && !image.get().isSound();
-            pause = Comparators.max(PAUSE_MIN, Duration.ofNanos((System.nanoTime() - began) * PAUSE_PER_READ));
+            long bytes = segments.stream().mapToLong(LogSegmentFile::soundBytes).sum()
+                    + image.map(file -> file.path().toFile().length()).orElse(0L);
+            pause = Comparators.max(PAUSE_MIN, Duration.ofSeconds(bytes / BYTES_PER_SECOND));
             if ((imageDamaged && image.equals(replica.image())) || damagedUpTo > imageEnd) {
                 log.warn("A file of the catalog in %s is damaged, so a fresh image is saved", folder.root());
                 replica.saveImage();

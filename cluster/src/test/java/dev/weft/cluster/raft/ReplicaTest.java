@@ -39,10 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One real follower, to which the test speaks as its leaders would. */
 final class ReplicaTest {
-    private final int basePort = TestPorts.reserve(3);
-    private final List<Address> gateways = IntStream.range(0, 3)
-            .mapToObj(number -> new Address("127.0.0.1", basePort + number))
-            .toList();
+    private final TestPorts ports = TestPorts.claim();
+    private final List<Address> gateways =
+            IntStream.range(0, 3).mapToObj(ports::address).toList();
     private final Address self = gateways.getFirst();
     private final SocketRpc rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
 
@@ -65,6 +64,7 @@ final class ReplicaTest {
     void stop() {
         replica.close();
         rpc.close();
+        ports.close();
     }
 
     @Test

@@ -28,7 +28,8 @@ final class SocketRpcTest {
     private static final Endpoint<String, String> ECHO = new Endpoint<>("echo", String.class, String.class);
     private static final Endpoint<Void, Void> OTHER = new Endpoint<>("other", Void.class, Void.class);
 
-    private final Address address = new Address("127.0.0.1", TestPorts.reserve(1));
+    private final TestPorts ports = TestPorts.claim();
+    private final Address address = ports.address(0);
     private final Peer peer = Peer.of("server", address);
     private final AtomicInteger echoes = new AtomicInteger();
     private final SocketRpc client = new SocketRpc(new Handshake(SECRET, "client"), Address::rpcPort);
@@ -48,6 +49,7 @@ final class SocketRpcTest {
     void close() {
         client.close();
         server.close();
+        ports.close();
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,9 +111,13 @@ final class PagedRowsTest {
 
     private RandomAccessFile open() throws IOException {
         for (File descriptor : new File("/proc/self/fd").listFiles()) {
-            if (descriptor.isFile()
-                    && Files.readSymbolicLink(descriptor.toPath()).startsWith(scratch)) {
-                return new RandomAccessFile(descriptor, "rw");
+            try {
+                if (descriptor.isFile()
+                        && Files.readSymbolicLink(descriptor.toPath()).startsWith(scratch)) {
+                    return new RandomAccessFile(descriptor, "rw");
+                }
+            } catch (NoSuchFileException _) {
+                // Another thread has closed it.
             }
         }
         throw new IllegalStateException("No scratch file is open");

@@ -251,6 +251,8 @@ final class LostDisksTest {
                 ", id = 'id', holdout = 0.2, validate_every = 10, patience = 3, min_delta = 1",
                 "SELECT n AS id, * FROM numbers");
         sql.execute("TRAIN MODEL overfitted TO VERSION 25 WITH (publish = false)");
+        // After this, no third copy of an earlier version is under way.
+        awaitSafe("overfitted");
         lose("overfitted", 10);
         assertThat(Models.row(sql, "TRAIN MODEL overfitted TO VERSION 100"))
                 .containsEntry("published", false)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import dev.weft.acceptance.console.Browser;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -131,19 +133,22 @@ final class GuardedClusterTest {
         admin.execute("DROP USER watched");
 
         String all = "SELECT concat_ws(' | ', event, user, outcome, statement, detail) FROM system.audit";
-        Await.until(
-                "the last statement has ended",
-                () -> admin.column(all).contains("change | admin | finished | DROP USER watched"));
+        List<String> expected = List.of(
+                "change | admin | finished | DROP USER watched",
+                "grant | admin | finished | CREATE USER watched PASSWORD [left out]",
+                "grant | admin | finished | CREATE USER called PASSWORD [left out]",
+                "grant | admin | finished | GRANT CREATE ON SCHEMA main TO watched | On schema main",
+                "grant | admin | finished | DROP USER watched",
+                "sign_in | watched | accepted",
+                "refusal | watched | refused | POST /v1/statement | Wrong user name or password",
+                "refusal | refused | POST /v1/statement | Wrong user name or password",
+                "refusal | watched | refused | CREATE ROLE mine | Access Denied: Cannot create roles");
+        Await.value(
+                "the lines of all three gateways have arrived",
+                Await.PATIENCE,
+                () -> Sets.difference(Set.copyOf(expected), Set.copyOf(admin.column(all))),
+                Set::isEmpty);
         assertThat(admin.column(all))
-                .contains(
-                        "grant | admin | finished | CREATE USER watched PASSWORD [left out]",
-                        "grant | admin | finished | CREATE USER called PASSWORD [left out]",
-                        "grant | admin | finished | GRANT CREATE ON SCHEMA main TO watched | On schema main",
-                        "grant | admin | finished | DROP USER watched",
-                        "sign_in | watched | accepted",
-                        "refusal | watched | refused | POST /v1/statement | Wrong user name or password",
-                        "refusal | refused | POST /v1/statement | Wrong user name or password",
-                        "refusal | watched | refused | CREATE ROLE mine | Access Denied: Cannot create roles")
                 .map(Object::toString)
                 .noneMatch(line ->
                         line.contains("sesame") || line.contains("pbkdf2") || line.contains(cluster.adminPassword));

@@ -45,11 +45,12 @@ final class TrustingClusterTest {
                 .contains("--host-names");
         assertThat(send(0, "GET /health", "Host: balancer.example")).startsWith("HTTP/1.1 200");
         try (Sql sql = cluster.connect(1)) {
-            assertThat(
-                            sql.column(
-                                    "SELECT address FROM system.audit WHERE event = 'refusal' AND detail LIKE '%as evil.example;%'"))
-                    .isNotEmpty()
-                    .containsOnly("127.0.0.1");
+            String senders =
+                    "SELECT address FROM system.audit WHERE event = 'refusal' AND detail LIKE '%as evil.example;%'";
+            Await.until(
+                    "the gateway's four refusals have reached another",
+                    () -> sql.rows(senders).size() >= 4);
+            assertThat(sql.column(senders)).containsOnly("127.0.0.1");
         }
     }
 
