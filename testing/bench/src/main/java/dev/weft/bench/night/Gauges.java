@@ -1,6 +1,7 @@
 package dev.weft.bench.night;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,12 @@ final class Gauges {
 
     long growth(String name) {
         return late(name) - early(name);
+    }
+
+    /** How far the highest reading of the second half is above that of the first, if at all. */
+    long riseOfPeak(String name) {
+        List<Long> all = readings.get(name);
+        return Collections.max(all) - Collections.max(all.subList(0, Math.ceilDiv(all.size(), 2)));
     }
 
     private long medianOfQuarter(String name, int quarter) {

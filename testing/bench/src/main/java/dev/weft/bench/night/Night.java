@@ -4,7 +4,6 @@ import dev.weft.bench.analysts.SteadyLoad;
 import dev.weft.bench.results.ResultFile;
 import dev.weft.bench.workload.Freight;
 import dev.weft.harness.Await;
-import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -45,12 +44,17 @@ public final class Night implements Callable<Integer> {
     private static final int NODES = 4;
     private static final int CLIENTS = 300;
     private static final double SHOP_SCALE = 0.05;
-    private static final int TABLE_COPIES = 2;
+    private static final int TABLE_COPIES = 3;
+    private static final int DISK_BLOCK_BYTES = 4096;
+
+    /** What one statement may add to one gateway's audit log. */
+    private static final double AUDIT_KILOBYTES_MAX = 0.8;
+
     private static final Duration READING_INTERVAL = Duration.ofMinutes(1);
     private static final Pattern THIRD_COPY =
             Pattern.compile("Version (\\d+) of model 'freight' has three copies, after (\\d+) ms");
 
-    /** What counts as flat, for a node's resident memory and for the disk space that appends do not explain. */
+    /** What counts as flat, for a node's resident memory and for the disk space that the clients' statements do not explain. */
     private static final double KILOBYTES_A_MINUTE_MAX = 500;
 
     /** What counts as flat for threads and open files, as a share of their early number. */
@@ -189,28 +193,27 @@ public final class Night implements Callable<Integer> {
     }
 
     private void readResources(LocalCluster cluster) {
-        long allDisks = 0;
+        DiskUse allDisks = DiskUse.NONE;
         for (LocalNode node : cluster.nodes()) {
             THIRD_COPY
                     .matcher(node.log())
                     .results()
                     .forEach(copy ->
                             thirdCopyMillisByVersion.put(Long.valueOf(copy.group(1)), Long.valueOf(copy.group(2))));
-            // Files come and go while they are counted, so du may complain, but it still gives a total.
-            String du = Command.run("du", "-s", "-B1000", node.dir().toString())
-                    .out()
-                    .split("\\s")[0];
-            long disk = du.isEmpty() ? 0 : Long.parseLong(du);
-            allDisks += disk;
+            DiskUse disk = DiskUse.of(node);
+            allDisks = allDisks.plus(disk);
             print(
                     "%s: %d MB resident, %d threads, %d open files, %d MB on disk",
                     node,
                     read(node, "resident_kilobytes", each -> each.residentBytes() / 1000) / 1000,
                     read(node, "threads", LocalNode::threads),
                     read(node, "open_files", LocalNode::openFiles),
-                    read(node, "disk_kilobytes", _ -> disk) / 1000);
+                    read(node, "disk_kilobytes", _ -> disk.all()) / 1000);
         }
-        gauges.add("disk_kilobytes", allDisks);
+        gauges.add("disk_kilobytes", allDisks.all());
+        gauges.add("catalog_kilobytes", allDisks.catalog());
+        gauges.add("audit_kilobytes", allDisks.audit());
+        gauges.add("beside_logs_kilobytes", allDisks.besideTheLogs());
     }
 
     /** A node that is down reads as 0. */
@@ -230,11 +233,10 @@ public final class Night implements Callable<Integer> {
         try (Sql sql = cluster.connect()) {
             sql.execute("INSERT INTO freight_shipments SELECT * FROM %s LIMIT 1000"
                     .formatted(freight.generated("shipments")));
-            String bytes = "SELECT max_by(bytes, version) FROM ";
+            String bytes = "SELECT sum((bytes + %1$d - 1) / %1$d * %1$d) FROM ".formatted(DISK_BLOCK_BYTES);
             gauges.add(
                     "appended_tables_kilobytes",
-                    (sql.longValue(bytes + load.appendedVersions())
-                                    + sql.longValue(bytes + "\"freight_shipments$versions\""))
+                    (sql.longValue(bytes + load.appendedFiles()) + sql.longValue(bytes + "\"freight_shipments$files\""))
                             / 1000);
             lastSeen = Bits.latest(sql);
             gauges.add("version", lastSeen.version());
@@ -266,13 +268,25 @@ public final class Night implements Callable<Integer> {
                         gauges.late(name));
             }
         }
-        double diskRate = gauges.growth("disk_kilobytes") / minutesApart;
+        judgeDisks(cluster.gateways(), minutesApart);
+    }
+
+    /**
+     * Appends explain their own files' blocks, and statements their lines in the audit log. The catalog's log grows until it
+     * is cut, so it counts by how much higher it gets in the second half of the night than in the first.
+     */
+    private void judgeDisks(int gateways, double minutesApart) {
+        double auditRate = gauges.growth("audit_kilobytes") / minutesApart;
+        double diskRate = auditRate
+                + (gauges.growth("beside_logs_kilobytes") + gauges.riseOfPeak("catalog_kilobytes")) / minutesApart;
         double appendRate = TABLE_COPIES * gauges.growth("appended_tables_kilobytes") / minutesApart;
+        double statementRate = Math.min(auditRate, gateways * 60 * (rate + 1) * AUDIT_KILOBYTES_MAX);
         judge(
-                diskRate - appendRate <= KILOBYTES_A_MINUTE_MAX,
-                "the disks grew by %.0f kB a minute, of which appends explain %.0f",
+                diskRate - appendRate - statementRate <= KILOBYTES_A_MINUTE_MAX,
+                "the disks grew by %.0f kB a minute, of which appends explain %.0f and audited statements %.0f",
                 diskRate,
-                appendRate);
+                appendRate,
+                statementRate);
     }
 
     private void judgeJob(Sql sql) {
