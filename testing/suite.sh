@@ -128,7 +128,7 @@ clean_up() {
 # Prints what failed, and last the count. A part that failed without a failing test, by a crash, say, counts as one.
 # The test of a known bug counts as skipped.
 report() {
-    local passed skipped failed=0 name count
+    local passed skipped known why= failed=0 name count
     for name in $(awk '$1 == "FAILED" { print $NF }' "$logs/parts.txt"); do
         printf '\n--- %s (all of it is in %s)\n' "$name" "${logs#"$root"/}/$name.log"
         grep -av '^\[INFO\]\|^WARNING\|\sat \(org\.junit\|java\.base\|org\.apache\.maven\|org\.codehaus\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
@@ -142,7 +142,9 @@ report() {
     fi
     passed=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $4 - $6 - $8 - $10 } END { print sum + 0 }' "$logs"/*.log)
     skipped=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $10 } END { print sum + 0 }' "$logs"/*.log)
-    echo "$passed passed, $failed failed, $skipped skipped"
+    known=$(awk '/\[KNOWN BUG\] / { sum++ } END { print sum + 0 }' "$logs"/*.log)
+    ((skipped == 0)) || why=" ($known for known bugs, and $((skipped - known)) that cannot run on this machine)"
+    echo "$passed passed, $failed failed, $skipped skipped$why"
     ((passed + skipped > 0 && failed == 0))
 }
 

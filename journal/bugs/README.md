@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 244, 222 are fixed and 22 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 246, 224 are fixed and 22 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -48,6 +48,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
+| PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |
 
 ## SQL
 
@@ -96,6 +97,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
 | LOSS | [After a restore past a lost version, the gap in a model's history stays if the disks return only after that version has expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | **open** |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
 | LOSS | [A retiring group could take a file and then be deleted](retiring-group-took-a-file.md) |  | fixed |

@@ -60,7 +60,7 @@ final class Identity implements AutoCloseable {
 
     private Identity(Path directory, FileChannel lock) {
         this.directory = directory;
-        this.copies = List.of(directory.resolve("identity.json"), directory.resolve("identity-spare.json"));
+        this.copies = copiesIn(directory);
         this.lock = lock;
     }
 
@@ -80,6 +80,14 @@ final class Identity implements AutoCloseable {
         }
     }
 
+    static boolean existsIn(Path directory) {
+        return !copiesIn(directory).stream().allMatch(Files::notExists);
+    }
+
+    private static List<Path> copiesIn(Path directory) {
+        return List.of(directory.resolve("identity.json"), directory.resolve("identity-spare.json"));
+    }
+
     static String randomId() {
         return HexFormat.of().toHexDigits(RANDOM.nextLong(), 12);
     }
@@ -92,13 +100,13 @@ final class Identity implements AutoCloseable {
         } catch (OverlappingFileLockException _) {
             throw new IOException("another node is running in it");
         }
-        if (copies.stream().allMatch(Files::notExists)) {
+        if (!existsIn(directory)) {
             save(Stored.of("n" + randomId(), ""));
             return;
         }
         List<Stored> sound = new ArrayList<>();
         IOException failure = new IOException(
-                "it has no sound copy of identity.json. Restore one; or delete identity*.json to join as a new node, which gives up this disk's copies of all files");
+                "it has no sound copy of identity.json. Restore one; or start on an empty folder to join as a new node, which gives up this one's copies of all files");
         for (Path copy : copies) {
             try {
                 parse(Files.readAllBytes(copy)).ifPresent(sound::add);

@@ -53,7 +53,7 @@ final class NetworkNode implements ClusterNode {
         this.settings = settings;
         this.location = NodeLocation.of(settings);
         try {
-            Path directory = settings.directory().resolve("cluster");
+            Path directory = settings.clusterDirectory();
             identity = Identity.open(directory);
             parts.register(identity::close);
             disk = new DiskMonitor(settings.directory());

@@ -1,6 +1,7 @@
 package dev.weft.cluster;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import java.io.IOException;
@@ -20,7 +21,7 @@ record NodeLocation(Address address, boolean gateway, InetAddress bindAddress) {
     static NodeLocation of(NodeSettings settings) {
         List<Address> gateways = settings.gateways();
         if (!Set.of(1, 3, 5).contains(gateways.size()) || Set.copyOf(gateways).size() < gateways.size()) {
-            throw new ClusterException("A cluster needs one, three or five different gateways, not " + gateways);
+            throw new SettingsException("A cluster needs one, three or five different gateways, not " + gateways);
         }
         Optional<Address> asGateway = gateways.stream()
                 .filter(gateway -> gateway.port() == settings.port())
@@ -35,7 +36,7 @@ record NodeLocation(Address address, boolean gateway, InetAddress bindAddress) {
                     address, asGateway.isPresent(), resolve(address.host()).orElseThrow());
         }
         if (settings.secret() == Secret.NONE) {
-            throw new ClusterException(
+            throw new SettingsException(
                     "A node that listens beyond loopback needs the cluster's secret; 'weft secret' makes one");
         }
         return new NodeLocation(address, asGateway.isPresent(), new InetSocketAddress(0).getAddress());

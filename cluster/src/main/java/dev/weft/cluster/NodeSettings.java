@@ -38,6 +38,15 @@ public record NodeSettings(
         return NodeLocation.of(this).gateway();
     }
 
+    /** Whether the directory names no node, so that a new one would start in it. */
+    public boolean describeANewNode() {
+        return !Identity.existsIn(clusterDirectory());
+    }
+
+    Path clusterDirectory() {
+        return directory.resolve("cluster");
+    }
+
     public static final class Builder {
         private final Path directory;
         private final List<Address> gateways;

@@ -1,5 +1,6 @@
 package dev.weft.server;
 
+import dev.weft.cluster.base.SettingsException;
 import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
@@ -70,7 +71,7 @@ public final class Weft {
                         e.printStackTrace(err);
                     }
                     err.println("weft: " + CommandException.describe(e));
-                    return CommandLine.ExitCode.SOFTWARE;
+                    return e instanceof SettingsException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
                 });
         commandLine
                 .getCommandSpec()

@@ -1,5 +1,7 @@
 package dev.weft.cluster.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.net.HostAndPort;
@@ -18,6 +20,12 @@ public record Address(String host, int port) {
             throw new IllegalArgumentException(
                     "'%s:%d' is not a host and a port from 1 to %d".formatted(host, port, PORT_MAX));
         }
+    }
+
+    /** Returns the port, if it leaves room for those that follow from it. */
+    public static int checkPort(int port) {
+        checkArgument(port >= 1 && port <= PORT_MAX, "%s is not a port from 1 to %s", port, PORT_MAX);
+        return port;
     }
 
     /** Reads {@code host} or {@code host:port}. */

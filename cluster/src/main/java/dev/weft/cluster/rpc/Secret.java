@@ -3,8 +3,8 @@ package dev.weft.cluster.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.base.SettingsException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ public final class Secret {
 
     public static Secret of(String text) {
         if (text.length() < CHARACTERS_MIN) {
-            throw new ClusterException("The cluster's secret must have at least " + CHARACTERS_MIN + " characters");
+            throw new SettingsException("The cluster's secret must have at least " + CHARACTERS_MIN + " characters");
         }
         return new Secret(text);
     }
@@ -48,7 +48,7 @@ public final class Secret {
         try {
             return of(Files.readString(file).strip());
         } catch (IOException e) {
-            throw new ClusterException("Cannot read the cluster's secret from " + file, e);
+            throw new SettingsException("Cannot read the cluster's secret from " + file, e);
         }
     }
 

@@ -48,6 +48,9 @@ final class Node implements AutoCloseable {
     private final ClusterNode cluster;
 
     private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
+        if (settings.describeANewNode()) {
+            StoreNode.checkHasNoCopies(settings.directory());
+        }
         cluster = own(ClusterNode.start(settings));
         Store store = own(StoreNode.start(cluster, settings.directory()));
 

@@ -3,6 +3,7 @@ package dev.weft.server.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.cluster.NodeSettings;
+import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.ByteSize;
@@ -126,9 +127,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings.Builder settings() {
-        int usualPort = port != null ? port : Gateway.DEFAULT_PORT;
-        List<Address> addresses =
-                gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
+        List<Address> addresses = gatewayAddresses();
         return NodeSettings.builder(
                         dir.toAbsolutePath(),
                         addresses,
@@ -139,5 +138,14 @@ public final class NodeCommand implements Callable<Integer> {
                 .computes(!dedicated)
                 .encrypt(securityOptions.encrypt())
                 .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile));
+    }
+
+    private List<Address> gatewayAddresses() {
+        try {
+            int usualPort = port != null ? Address.checkPort(port) : Gateway.DEFAULT_PORT;
+            return gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
+        } catch (IllegalArgumentException e) {
+            throw new SettingsException(e.getMessage(), e);
+        }
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.server.node;
 
+import dev.weft.cluster.base.SettingsException;
 import dev.weft.server.cli.ByteSize;
-import dev.weft.server.cli.CommandException;
 
 /**
  * What a node may use of its machine. SQL lives on the heap, which the launcher has sized, and training off it.
@@ -16,10 +16,10 @@ record NodeResources(int threads, long memoryBytes, long heapBytes) {
 
     NodeResources {
         if (threads < 1) {
-            throw new CommandException("--threads must be at least 1");
+            throw new SettingsException("--threads must be at least 1");
         }
         if (memoryBytes < MEMORY_BYTES_MIN) {
-            throw new CommandException("a node needs at least 1G of memory, and this one has "
+            throw new SettingsException("a node needs at least 1G of memory, and this one has "
                     + new ByteSize(memoryBytes) + " (--memory)");
         }
     }

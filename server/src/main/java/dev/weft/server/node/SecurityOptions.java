@@ -1,6 +1,6 @@
 package dev.weft.server.node;
 
-import dev.weft.server.cli.CommandException;
+import dev.weft.cluster.base.SettingsException;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ final class SecurityOptions {
 
     ListenerSettings at(InetAddress listeningOn) {
         if (key != null && certificate == null) {
-            throw new CommandException("--tls-key needs --tls-certificate");
+            throw new SettingsException("--tls-key needs --tls-certificate");
         }
         boolean passwords = !trustClients && !listeningOn.isLoopbackAddress();
         return new ListenerSettings(

@@ -96,9 +96,24 @@ public final class StoreNode implements Store {
                 }));
     }
 
+    /** Fails if the node's directory has copies. A new node belongs to none of their groups, and would delete them. */
+    public static void checkHasNoCopies(Path nodeDirectory) {
+        Path directory = storeIn(nodeDirectory);
+        String[] names = directory.toFile().list((_, name) -> !name.equals("lost+found"));
+        if (names != null && names.length > 0) {
+            throw new ClusterException(
+                    "%s has copies of files, but cluster/identity.json is missing. Restore it; or move that folder away to join as a new node"
+                            .formatted(directory));
+        }
+    }
+
+    private static Path storeIn(Path nodeDirectory) {
+        return nodeDirectory.resolve("store");
+    }
+
     /** Serves the copies in {@code store/} under the node's directory. */
     public static Store start(ClusterNode cluster, Path nodeDirectory) {
-        Path directory = nodeDirectory.resolve("store");
+        Path directory = storeIn(nodeDirectory);
         try {
             var node = new StoreNode(
                     cluster, new DirectoryDisk(directory), Thread::startVirtualThread, new SecureRandom());

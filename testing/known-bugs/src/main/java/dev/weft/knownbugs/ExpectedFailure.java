@@ -12,7 +12,13 @@ final class ExpectedFailure implements InvocationInterceptor {
     public void interceptTestMethod(
             Invocation<Void> test, ReflectiveInvocationContext<Method> method, ExtensionContext context) {
         KnownBug bug = method.getExecutable().getAnnotation(KnownBug.class);
-        expect(bug.value(), bug.failsWith(), test);
+        try {
+            expect(bug.value(), bug.failsWith(), test);
+        } catch (TestAbortedException stillThere) {
+            // The suite counts these lines, to tell known bugs from tests that could not run.
+            System.out.println("[KNOWN BUG] " + bug.value());
+            throw stillThere;
+        }
     }
 
     @Override

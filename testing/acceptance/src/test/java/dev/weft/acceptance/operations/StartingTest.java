@@ -21,6 +21,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The configuration file, and what a process says when it meets another release. None of these nodes gets to serve. */
 final class StartingTest {
@@ -49,6 +51,38 @@ final class StartingTest {
                 .content()
                 .as("the file sizes the JVM, and the command line wins")
                 .contains("Starting with 3 threads, 600M of heap");
+    }
+
+    /** The port is taken, so a node that did not refuse would end too, but as a new node. */
+    @Test
+    void copiesWithoutAnIdentityAreRefusedAndLeftAlone() throws IOException {
+        Path copy = Files.createDirectories(dir.resolve("node/store")).resolve("f-1-2-3");
+        Files.writeString(copy, "rows");
+
+        try (var _ = new ServerSocket(ports.first() + 200, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(node("memory = 1800M").err())
+                    .contains("has copies of files, but cluster/identity.json is missing");
+        }
+        assertThat(copy).hasContent("rows");
+        assertThat(dir.resolve("node/cluster/identity.json")).doesNotExist();
+    }
+
+    /** The unit for systemd does not restart a node that ends with this status. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--threads=0",
+                "--memory=500M",
+                "--port=99999",
+                "--gateways=127.0.0.1:1,127.0.0.1:2",
+                "--gateways=127.0.0.1:none",
+                "--secret-file=no-such-file",
+                "--host=192.0.2.1"
+            })
+    void aMistakeInTheOptionsEndsWithStatusTwo(String option) throws IOException {
+        Command node = node("memory = 1800M", option);
+
+        assertThat(node.exitCode()).as(node.err()).isEqualTo(2);
     }
 
     @Test

@@ -25,7 +25,8 @@ record DiskUse(long all, long catalog, long audit) {
 
     /** Files come and go while they are counted, so du may complain, but it still gives a total. */
     private static long kilobytesIn(Path folder) {
-        String total = Command.run("du", "-s", "-B1000", folder.toString()).out().split("\\s")[0];
+        String total =
+                Command.run("du", "-s", "-B1000", folder.toString()).out().split("\\s")[0];
         return total.isEmpty() ? 0 : Long.parseLong(total);
     }
 }

@@ -1,0 +1,15 @@
+# A node whose folder had lost its identity joined as a new one, and deleted its copies
+
+- **Area:** store
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none; the documents admitted it
+- **Test:** `StartingTest.copiesWithoutAnIdentityAreRefusedAndLeftAlone`
+
+**How it showed.** By reading. Someone who removed `cluster` from three nodes' folders, say to reset the catalog's log, destroyed every file whose copies were on those three.
+
+**Cause.** A folder without an identity counted as empty, whatever else it held. The new node belonged to no group, so its copies were garbage.
+
+**Fix.** A node does not start on a folder that has copies and no identity, and writes no new identity there. The message names both ways on. That also covers a `store` on a disk of its own beside a system disk that was replaced.
+
+**Cost.** Such a node waits for an operator.
