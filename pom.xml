@@ -40,7 +40,6 @@
     <trino.version>483</trino.version>
     <ratis.version>3.3.0</ratis.version>
     <test.jvm.flags></test.jvm.flags>
-    <test.forks>1</test.forks>
     <test.tmp>${java.io.tmpdir}</test.tmp>
     <test.timeout.thread>same_thread</test.timeout.thread>
   </properties>
@@ -222,7 +221,7 @@
         <version>3.5.3</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.io.tmpdir=${test.tmp} ${test.jvm.flags}</argLine>
-          <forkCount>${test.forks}</forkCount>
+          <runOrder>alphabetical</runOrder>
           <!-- Guards against hangs, long enough for two busy cores. They are no speed targets. -->
           <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
           <properties>

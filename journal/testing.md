@@ -106,6 +106,26 @@ replaced, not that they went together. The repair of `Rig.recoverCatalog` is **a
 The planted bugs `doubled-firing` and `false-refusal` were fitted to the code around them (b52b8a7d). They are **as strict**: the lines that they add and remove, their promises and their runs are the same, and both apply, to the step that moves a schedule on
 and to the one that follows a commit. The reviewer did not run them.
 
+## Tests that failed only now and then
+
+At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.
+A gateway writes its events four times a second, and the others can copy only what is written, so the test passed only where its own requests were slow. We sent 60 such refusals by hand: 32 were missing at the first look, all had
+arrived within 0.6 s, and none had been skipped for the rate. That is what [the page on security](../docs/security.md#the-audit-log) promises, so the test was wrong.
+
+We then read every test that had been added since ad0d0f4c, and repeated those with threads or processes on four very busy cores. That found [a fault of the system](bugs/slow-check-put-off-the-next.md), and these faults of tests.
+**Each change awaits a review** by someone who did not write it. No limit, workload or seed changed.
+
+| Test | What it hoped for | Now |
+|---|---|---|
+| `TrustingClusterTest`, a foreign name | That another gateway already had the line. It failed | It waits for all four lines, where one was enough |
+| `GuardedClusterTest`, the audit log | The same, for two lines of the third gateway. It was not seen to fail | It waits for the same lines that it demanded |
+| `GatewayDiskTest`, an image that hangs | That no gateway had applied the last change before its image. One that has rightly goes on answering. It failed once in about ten runs | One more change follows the first failed read. The reads that must then fail are as many |
+| `TestCluster` | That no other test took its ports while its nodes were stopped. It was not seen to fail | `TestPorts` claims them until the test ends |
+| `LostDisksTest`, a lost best version | That no third copy of that version was under way. It was not seen to fail | It first waits for the third copy of the latest |
+
+Surefire used to hand the classes of one large part to five JVMs as they became free. So which classes shared a cluster, and in what order, changed from run to run, and a run that passed said little about the next.
+Each package is now a part, and runs its classes in the order of their names.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

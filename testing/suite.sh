@@ -9,9 +9,14 @@
 
 logs=$build/test-logs
 
-# These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
-long_tests=(PromisesTest TrainingPromisesTest UpgradeTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
-    NodeOptionsTest AttachedCatalogsTest OtherPeoplesFilesTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest FullHeapTest ExtremeArgumentsTest WideValuesTest LostDisksTest TroubledNodesTest IdleMemoryTest FullRegionsTest WideForeignRowsTest SmallNodesTest ArchiveTest)
+# Each module is a part, and so is each package of the acceptance tests. A part runs its classes in one JVM and in the order of their
+# names, so the same classes share a cluster in the same order in every run. An acceptance test that is named here is a part by itself.
+# The parts that are named here start first, and are listed from the longest on. The others take under a minute.
+long_parts=(HostileClientsTest acceptance-commands acceptance-tables acceptance-programs acceptance-models AttachedCatalogsTest PromisesTest LoadTest
+    GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-security acceptance-analysts testing-simulation acceptance-feed DurabilityTest
+    acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest OtherPeoplesFilesTest cluster acceptance-documents StuckWorkTest
+    ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest
+    TroubledNodesTest FeedFaultsTest SmallNodesTest MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
 slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
@@ -66,32 +71,32 @@ parts_at_once() {
     echo $((parts < 1 ? 1 : parts > 10 ? 10 : parts))
 }
 
-# Runs Maven in the background, as soon as it would make no more than $width JVMs test at once.
+# Runs Maven in the background, as soon as fewer than $width parts are running.
 # Surefire deletes its temporary folder when a run ends. Parts that test the same module must therefore not share one, or the part that
 # ends takes away the files from which another is just starting its JVM.
 start_part() {
-    local name=$1 jvms=$2
-    shift 2
-    while (($(jvms_busy) + jvms > width)); do sleep 1; done
-    echo "$jvms" >"$logs/$name.running"
+    local name=$1
+    shift
+    while (($(parts_running) >= width)); do sleep 1; done
+    touch "$logs/$name.running"
     (
         local began=$SECONDS verdict=ok
-        maven --no-transfer-progress "-Dtest.forks=$jvms" "-DtempDir=surefire-$name" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
+        maven --no-transfer-progress "-DtempDir=surefire-$name" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
         printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
         rm "$logs/$name.running"
     ) &
 }
 
 # Goes by files, because the id of a part that has ended may soon be another process's.
-jvms_busy() {
-    cat "$logs"/*.running 2>/dev/null | awk '{ sum += $1 } END { print sum + 0 }'
+parts_running() {
+    find "$logs" -name '*.running' | wc -l
 }
 
 # The compile phase does nothing here, but without it Maven would not find the other modules' classes.
 start_tests() {
-    local name=$1 jvms=$2 classes=$3
-    shift 3
-    start_part "$name" "$jvms" compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip "-Dtest=$classes" \
+    local name=$1 classes=$2
+    shift 2
+    start_part "$name" compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip "-Dtest=$classes" \
         "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
 }
 
@@ -100,17 +105,23 @@ classes_in() {
 }
 
 start_all_parts() {
-    local test tests module
-    start_tests acceptance $(((width + 1) / 2)) "dev/weft/acceptance/**/*Test$(printf ',!%s' "${long_tests[@]}")"
-    for test in "${long_tests[@]}"; do
-        start_tests "$test" 1 "dev/weft/acceptance/**/$test"
+    local file module class part
+    local -A classes=() modules=()
+    for file in $(test_files '*Test'); do
+        module=${file%/src/test/java/*}
+        class=${file#*/src/test/java/}
+        part=${module/\//-}
+        if [ "$module" = testing/acceptance ]; then
+            part=$(basename "$class" .java)
+            [[ " ${long_parts[*]} " == *" $part "* ]] || part=acceptance-$(basename "$(dirname "$class")")
+        fi
+        classes[$part]+=,$class
+        modules[$part]=$module
     done
-    for tests in "$root"/{*,*/*}/src/test/java; do
-        module=${tests#"$root"/}
-        module=${module%/src/test/java}
-        [ "$module" = testing/acceptance ] || start_tests "${module/\//-}" 1 "$(classes_in "$tests")" -pl "$module" -am
+    for part in $(printf '%s\n' "${long_parts[@]}" "${!classes[@]}" | awk '!seen[$0]++'); do
+        start_tests "$part" "${classes[$part]#,}" -pl "${modules[$part]}" -am
     done
-    start_part format 1 spotless:check
+    start_part format spotless:check
 }
 
 # Nodes detach from their parents, but every process of this run has the run's folder in its environment.
@@ -185,7 +196,7 @@ start_quick_tests() {
     width=${WEFT_TEST_PARTS:-$(parts_at_once 1 2)}
     compile_tests -pl "$(modules_of "$files" | paste -sd,)" -am
     for module in $(modules_of "$files"); do
-        start_tests "${module/\//-}" 1 "$(classes_in "$root/$module/src/test/java")$(printf ',!%s' "${slow_unit_tests[@]}")" -pl "$module" -am
+        start_tests "${module/\//-}" "$(classes_in "$root/$module/src/test/java")$(printf ',!%s' "${slow_unit_tests[@]}")" -pl "$module" -am
     done
 }
 
@@ -195,7 +206,7 @@ start_chosen_tests() {
     shift 2
     width=1
     echo "weft: testing (the log is in ${logs#"$root"/})"
-    start_part chosen 1 test -pl "$(modules_of "$files" | paste -sd,)" -am "-Dtest=$classes" "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
+    start_part chosen test -pl "$(modules_of "$files" | paste -sd,)" -am "-Dtest=$classes" "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
 }
 
 run_suite() {

@@ -60,6 +60,15 @@ final class GatewayDiskTest {
         }
         CompletableFuture<Void> writes =
                 CompletableFuture.runAsync(() -> cluster.count(0, 70), Thread.ofPlatform()::start);
+        await(
+                "an image to hang",
+                () -> IntStream.of(all).anyMatch(gateway -> !succeeds(cluster.catalog(gateway)::snapshot)));
+        // A gateway that had applied the last change before its image would rightly go on answering, if no other
+        // followed.
+        Catalog catalog = cluster.catalog(0);
+        Transaction another = Transaction.on(catalog.latest()).put("another", 1).build();
+        CompletableFuture<Void> lastWrite =
+                CompletableFuture.runAsync(() -> succeeds(() -> catalog.commit(another)), Thread.ofPlatform()::start);
         // Reads that fail for this long make a gateway whose disk is idle take its replica for stuck.
         IntStream.of(all)
                 .mapToObj(gateway -> CompletableFuture.runAsync(
@@ -73,6 +82,7 @@ final class GatewayDiskTest {
         lift();
         assertNothingIsSetAside();
         writes.join();
+        lastWrite.join();
         assertServes();
     }
 

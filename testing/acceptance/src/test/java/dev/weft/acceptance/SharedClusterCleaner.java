@@ -7,8 +7,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Empties the shared cluster after each class. Which classes share one changes from run to run, and the names of models
- * and schemas are the whole cluster's.
+ * Empties the shared cluster after each class. The names of models and schemas are the whole cluster's.
  */
 public final class SharedClusterCleaner implements AfterAllCallback {
     private static final Set<Object> BUILT_IN = Set.of("information_schema", "system", "main");
