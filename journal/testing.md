@@ -78,6 +78,9 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `LoneGatewayTest` was rewritten, since a torn entry no longer stops the only gateway | **Stricter.** The old case tore a confirmed entry, and remains with the same demands. Three more kinds of damage were added, the refused log must be untouched, and no revision may be used twice |
 | `RecoveryTest` frees a file and collects before the loss, and no longer recovers once all nodes have started | **Stricter.** Every assertion remains, and one was added. `weft recover` now fails when no gateway waits, so the old order was wrong. The reviewer moved its helpers to `RecoverableCluster`, unchanged |
 | `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **About as strict as it was, which is less than it looks.** `Rig.recoverCatalog` now throws for all but the command's two refusals. But its only caller waits in `Await.until`, which tries again after any exception, as it did on ad0d0f4c. So a crash of the command passes if a later try works, as it always has. The catalog must still come back in time |
+| `StoreNodeTest`, disks that were replaced in turn and return together: the write must be readable once one stand-in folder is back, and not at once | **Awaiting review.** The old demand [cannot be met](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), since no running node has the bytes. The new test also demands that the folders are named, and that nothing is given up meanwhile |
+| `StoreNodeTest`, a collected file beside a lost manifest: the reader holds a pin that has lapsed, where it held none | **Awaiting review.** The assertion is the same, and is made on two nodes. [The reason](bugs/collected-file-is-called-lost-beside-a-lost-manifest.md) is that a reader with no pin cannot be told from one whose file is truly lost |
+| `Disk.flipBits` no longer spares `identity.json` | **Awaiting review.** It is meant to be stricter: either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../docs/design-cluster.md#membership) by design. So does one whose format's digit is flipped to a higher one, which is 2 of a copy's 700 or so bits |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
 
 The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.

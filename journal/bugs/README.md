@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 246, 224 are fixed and 22 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 248, 229 are fixed and 19 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -98,28 +98,30 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
-| LOSS | [After a restore past a lost version, the gap in a model's history stays if the disks return only after that version has expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | **open** |
+| LOSS | [After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | fixed |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
 | LOSS | [A retiring group could take a file and then be deleted](retiring-group-took-a-file.md) |  | fixed |
 | LOSS | [Two disks that ended up in one machine became one copy](two-disks-in-one-machine-became-one-copy.md) |  | fixed |
 | LOSS | [While a drain waited, writes were confirmed with one copy](waiting-drain-left-new-files-one-copy.md) | B6 | fixed |
 | LOSS | [A version that was written while two of three nodes lacked their disks was lost when the disks returned](write-was-lost-when-two-of-three-disks-returned.md) |  | fixed |
-| LOSS | [Writes are lost if all their holders started without their disks one after another, and the disks are put back together](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | **open** |
+| LOSS | [When disks that had been replaced in turn were put back together, nothing said which folders held the latest writes](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | fixed |
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
-| PROMISE | [While some manifest is lost, a reader whose snapshot has expired is told that its file is lost](collected-file-is-called-lost-beside-a-lost-manifest.md) |  | **open** |
+| PROMISE | [While some manifest was lost, a reader whose snapshot had expired was told that its file was lost](collected-file-is-called-lost-beside-a-lost-manifest.md) |  | fixed |
 | PROMISE | [After a rack's outage, all copies stayed in the other rack for good](copies-stayed-in-one-rack.md) | B12 | fixed |
 | PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
 | PROMISE | [A full disk under the sampled rows was a bus error, which failed the job for good](full-disk-under-sampled-rows-was-a-bus-error.md) | I2 | fixed |
+| PROMISE | [A pin that had lapsed claimed its collected files again, which were then called lost](lapsed-pin-came-back-to-life.md) |  | fixed |
 | PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
 | PROMISE | [`weft restore` committed versions with one copy, and `min_copies` said 2](restored-versions-claimed-more-copies-than-they-had.md) | I3 | fixed |
 | PROMISE | [A running query lost `m.inputs` when the model was replaced](running-query-lost-a-models-inputs.md) | A5 | fixed |
 | PROMISE | [`weft status` said that no copies were missing when all of a file's were](status-hid-lost-files.md) | B8 | fixed |
+| PROMISE | [A file that was lost or out of reach, or too few machines for a new one, reached clients as an internal error](store-failures-were-internal-errors.md) |  | fixed |
 | PROMISE | [A gateway that ran, but whose catalog stood still, stopped the deletion of every file in the cluster](stuck-gateway-stopped-all-collection.md) |  | fixed |
 
 ## Models

@@ -1,17 +1,21 @@
-# After a restore past a lost version, the gap in a model's history stays if the disks return only after that version has expired
+# After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired
 
 - **Area:** store
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `LossHistoryTest.aVersionKeepsAliveWhatWouldFillTheGapInItsHistory`
-- **Known issue:** If you restore a version while the latest is on mislaid disks, tag the latest first. Otherwise the losses of its iterations are gone from the model's history once it expires, even if the disks return.
+- **Test:** `LostDisksTest.aRestorePastALostVersionNamesTheGapInTheHistory`, `LossHistoryTest.aVersionKeepsAliveWhatWouldFillTheGapInItsHistory`, `StoreNodeTest.anExcerptOfALostManifestSparesWhatMayBeInItAndNoOtherFile`, `StoreNodeTest.aManifestIsKeptWholeUntilOnlyAnExcerptOfItIsWanted`
 
-**How it showed.** By reading. The test shows only that the restored version does not keep the lost manifest alive. Weights are not affected, and reading the gap is an error, never fewer rows.
+**How it showed.** By reading, and then in the second test. Weights were not affected, and reading the gap was an error, never fewer rows.
 
-**Cause.** [The gap](restore-past-a-lost-version-shortened-the-history.md) names the manifest without listing it, so that it is collected once its own version has expired.
+**Cause.** [The gap](restore-past-a-lost-version-shortened-the-history.md) named the lost manifest without listing it, so it was collected once its own version had expired, with the files of losses under it.
+Listing it would have stopped the collection of every older file for as long as the model lives, since nobody knows what a lost manifest lists.
 
-**Fix.** None yet, and none was run. Listing the manifest would stop the collection of every older file in the cluster for as long as the model lives, and backups would have to leave out a manifest.
-The store needs a reference that keeps a file alive without holding up the collector.
+**Fix.** A manifest may now want only an `Excerpt` of a child, which describes the wanted files by their sizes. A history asks for files of whole losses, 20 bytes each, with no more losses than the version had iterations, and for manifests, which fill earlier gaps.
+While the child is lost, the collector spares older files of that description and no others. Once it is back, the collector keeps those that it lists, and not the version's weights.
+A backup leaves the gap out and says so while the manifest is lost, and takes the manifest and its losses, without weights, once it is back. The first test goes through all of that, and restores the backup. A gap within a gap was only read, and so was a backup whose predecessor has the last copy of the manifest.
 
-**Cost.** None.
+Recording the segments in each version's catalog entry would have been exact, but would not help the versions of older releases, and would lengthen every commit.
+
+**Cost.** While the manifest is lost, `weft status` counts it, as it does any lost stretch of a history, now until the model is dropped. For that long, older manifests and about one in twenty of the older small files are not collected, a drain of a node that shares the file waits,
+and new files [avoid depending on nodes that replaced a disk](writes-on-nodes-without-their-disks-were-lost.md). A manifest with an excerpt has a layout of its own, and its JSON in a backup gains the field `excerpts`. All other manifests are as they were.

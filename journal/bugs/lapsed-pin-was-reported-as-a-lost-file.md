@@ -10,8 +10,8 @@
 
 **Cause.** Its pin had lapsed and the file had been collected, which the reader could not tell from a loss.
 
-**Fix.** A reader that finds no copy asks the leader whether anything still needs the file, and if not says that the snapshot has expired. That covers readers on any node, backups, and files of a lease that has ended. A new leader answers only once it has listed the live files. The test forces the lapse. While a manifest that is newer than the file is lost, the leader cannot know, and the file is [still called lost](collected-file-is-called-lost-beside-a-lost-manifest.md).
+**Fix.** A reader that finds no copy asks the leader whether anything still needs the file, and if not says that the snapshot has expired. That covers readers on any node, backups, and files of a lease that has ended. A new leader answers only once it has listed the live files. The test forces the lapse. While a manifest that is newer than the file is lost, the leader cannot know, and [the nodes are asked for their pins](collected-file-is-called-lost-beside-a-lost-manifest.md).
 
 **Cost.** A file is called lost only while a gateway leads. Just after an election the error may take a few seconds.
 
-**Second look.** A new test showed the wrong message also while a newer manifest was only out of reach. That is fixed, and the case of a lost manifest is open.
+**Second look.** A new test showed the wrong message also while a newer manifest was only out of reach. That is fixed, and so is [a lapsed pin that came back to life](lapsed-pin-came-back-to-life.md).

@@ -10,8 +10,8 @@
 
 **Cause.** `SharedContent` fell back to an older version's history, and recorded no gap.
 
-**Fix.** The gap becomes a segment that names the lost manifest. Reading it fails and names the iterations, or succeeds if the manifest is back. The gap does not keep that version alive, because a lost manifest holds up the collection of older files. So once the version has expired, the gap is for good, and remains an error.
+**Fix.** The gap becomes a segment that names the lost manifest. Reading it fails and names the iterations, or succeeds if the manifest is back.
 
 **Cost.** None.
 
-**Second look.** By reading, a gap always gives an error. That it [outlasts the return of the disks](gap-in-a-history-outlasts-the-return-of-its-disks.md) is now an open bug.
+**Second look.** By reading, a gap always gives an error. It [outlasted the return of the disks](gap-in-a-history-outlasts-the-return-of-its-disks.md), which is fixed too.

@@ -11,7 +11,7 @@
 **Cause.** [Stand-ins](writes-on-nodes-without-their-disks-were-lost.md) were avoided only while some group had no holder left. Here the third node still had every file.
 
 **Fix.** A new file whose holders would all have replaced a disk now puts one copy on a node that has not, whether or not any file is missed. That holds while at least a third of the usable nodes are such; below that they would fill up.
-What is left is part of [the open bug](writes-are-lost-if-disks-replaced-in-turn-return-together.md).
+What is left is the case of [disks that were replaced in turn](writes-are-lost-if-disks-replaced-in-turn-return-together.md).
 
 **Cost.** Nodes that never replaced a disk may get more than their share of new files. A writer reads the catalog once more after each change of the members.
 

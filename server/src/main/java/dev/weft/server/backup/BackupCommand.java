@@ -13,11 +13,14 @@ import dev.weft.sql.io.backup.BackupListing;
 import dev.weft.sql.io.backup.LostLosses;
 import dev.weft.sql.io.backup.LostVersion;
 import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.training.version.VersionManifest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,11 +70,15 @@ public final class BackupCommand implements Callable<Integer> {
                 listing = withoutUnlessSaved(listing, lost, earlier);
             }
             Set<FileRef> leftOut = lossesToLeaveOut(transfer, folder, earlier);
-            for (List<FileRef> level = listing.roots();
-                    !level.isEmpty();
-                    level = unseenChildren(folder, level, leftOut)) {
-                transfer.forEach(
-                        level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
+            // The manifests that fill gaps in histories come last, since one that is still a version's is needed whole.
+            List<FileRef> level = listing.roots();
+            Set<FileRef> gaps = new HashSet<>();
+            while (!level.isEmpty()) {
+                obtainAll(level, transfer, folder, earlier);
+                level = unseen(childrenOf(level, folder, gaps), leftOut);
+            }
+            for (level = unseen(gaps, leftOut); !level.isEmpty(); level = unseen(historiesOf(level, folder), leftOut)) {
+                obtainAll(level, transfer, folder, earlier);
             }
             return folder.commit(listing, checksums);
         }
@@ -112,22 +119,59 @@ public final class BackupCommand implements Callable<Integer> {
                         "The backup leaves out the losses of iterations %d to %d of model '%s', which are lost.%n",
                         lost.firstIteration(), lost.lastIteration(), lost.model());
                 leftOut.add(lost.file());
+            } else {
+                leftOut.addAll(lackedUnder(List.of(lost.file()), folder, earlier.get()));
             }
         }
         return leftOut;
     }
 
-    private List<FileRef> unseenChildren(BackupFolder folder, List<FileRef> files, Set<FileRef> leftOut)
+    /** The files of losses that the earlier backup did without, under those manifests of its own that fill gaps. */
+    private static Set<FileRef> lackedUnder(Collection<FileRef> gaps, BackupFolder folder, Index earlier)
+            throws IOException {
+        Set<FileRef> lacked = new HashSet<>();
+        for (FileRef file : historiesOf(gaps, folder)) {
+            lacked.addAll(folder.isIntact(file, earlier) ? lackedUnder(List.of(file), folder, earlier) : Set.of(file));
+        }
+        return lacked;
+    }
+
+    /** @param gaps takes the children of which only the losses are needed */
+    private static Set<FileRef> childrenOf(List<FileRef> files, BackupFolder folder, Set<FileRef> gaps)
             throws IOException {
         Set<FileRef> children = new HashSet<>();
         for (FileRef file : files) {
             if (file.manifest()) {
-                children.addAll(folder.manifest(file).children());
+                Manifest manifest = folder.manifest(file);
+                for (int child = 0; child < manifest.children().size(); child++) {
+                    (manifest.excerpts().containsKey(child) ? gaps : children)
+                            .add(manifest.children().get(child));
+                }
             }
         }
-        return children.stream()
-                .filter(child -> !checksums.containsKey(child.toString()) && !leftOut.contains(child))
+        return children;
+    }
+
+    private static Set<FileRef> historiesOf(Collection<FileRef> files, BackupFolder folder) throws IOException {
+        Set<FileRef> histories = new HashSet<>();
+        for (FileRef file : files) {
+            if (file.manifest()) {
+                histories.addAll(
+                        VersionManifest.parse(folder.manifest(file)).history().files());
+            }
+        }
+        return histories;
+    }
+
+    private List<FileRef> unseen(Set<FileRef> files, Set<FileRef> leftOut) {
+        return files.stream()
+                .filter(file -> !checksums.containsKey(file.toString()) && !leftOut.contains(file))
                 .toList();
+    }
+
+    private void obtainAll(List<FileRef> files, BackupTransfer transfer, BackupFolder folder, Optional<Index> earlier)
+            throws IOException, InterruptedException {
+        transfer.forEach(files, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
     }
 
     /**

@@ -9,6 +9,7 @@ import dev.weft.sql.io.backup.FileRefRewriter;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.VersionManifest;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -16,6 +17,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -81,7 +84,10 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
 
-        /** A backup leaves out no file but a lost one of a model's history. The restored history has a gap there. */
+        /**
+         * A backup leaves out a lost file of a model's history, and the restored history has a gap there. It also leaves out
+         * the weights of a version whose manifest only fills a gap.
+         */
         private Manifest withoutLostLosses(Manifest manifest) {
             Set<FileRef> absent = manifest.children().stream()
                     .filter(child -> !index.checksums().containsKey(child.toString()))
@@ -90,7 +96,10 @@ public final class RestoreCommand implements Callable<Integer> {
                 return manifest;
             }
             VersionManifest version = VersionManifest.parse(manifest);
-            return version.withHistory(version.history().without(absent)).toManifest();
+            LossHistory history = version.history().without(absent);
+            return Collections.disjoint(version.stateFiles(), absent)
+                    ? version.withHistory(history).toManifest()
+                    : VersionManifest.of(List.of(), history).toManifest();
         }
 
         private void send(String step, FileRef file, BodyPublisher body) {

@@ -1,6 +1,7 @@
 package dev.weft.store.lease;
 
 import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.Lease;
 import java.util.List;
 
 /**
@@ -14,5 +15,9 @@ public record NodeClaims(List<String> leases, List<String> roots) {
             new Endpoint<>("store.claims", Request.class, NodeClaims.class);
 
     /** @param leases the keys of the asked node's leases in the asker's snapshot, which has this revision */
-    public record Request(long revision, List<String> leases) {}
+    public record Request(long revision, List<String> leases) {
+        boolean showsTheEndOf(Lease lease) {
+            return lease.number() <= revision && !leases.contains(lease.key());
+        }
+    }
 }

@@ -5,6 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -70,6 +71,16 @@ public final class SnapshotPins {
         }
     }
 
+    /** The keys of the leases on which those open pins rely that may name the file. */
+    synchronized List<String> keysThatMayKeep(FileRef file) {
+        return pins.stream()
+                .filter(pin ->
+                        !pin.closed && pin.snapshot.revision() >= file.id().lease())
+                .map(pin -> pin.announced.key())
+                .distinct()
+                .toList();
+    }
+
     private NodeClaims answer(NodeClaims.Request request) {
         Map<Long, Snapshot> pinned = new TreeMap<>();
         List<Entry> kept = new ArrayList<>();
@@ -80,7 +91,9 @@ public final class SnapshotPins {
             answeredRevision = request.revision();
             pins.removeIf(pin -> pin.isSpentAt(request));
             for (Pin pin : pins) {
-                pin.kept.ifPresentOrElse(kept::addAll, () -> pinned.put(pin.snapshot.revision(), pin.snapshot));
+                if (!pin.hasLapsedAt(request)) {
+                    pin.kept.ifPresentOrElse(kept::addAll, () -> pinned.put(pin.snapshot.revision(), pin.snapshot));
+                }
             }
         }
         Snapshot latest = cluster.catalog().latest();
@@ -166,9 +179,12 @@ public final class SnapshotPins {
          * snapshot has every commit that this pin will make.
          */
         boolean isSpentAt(NodeClaims.Request request) {
-            return closed
-                    && fence.lease().number() <= request.revision()
-                    && !request.leases().contains(fence.lease().key());
+            return closed && request.showsTheEndOf(fence.lease());
+        }
+
+        /** A pin that has lapsed claims nothing ever again, since files that were collected meanwhile would count as lost. */
+        boolean hasLapsedAt(NodeClaims.Request request) {
+            return request.showsTheEndOf(announced);
         }
     }
 }

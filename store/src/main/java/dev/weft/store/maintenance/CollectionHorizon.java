@@ -1,6 +1,7 @@
 package dev.weft.store.maintenance;
 
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import java.util.Set;
 
@@ -11,17 +12,26 @@ import java.util.Set;
  * @param revision the revision of the round's snapshot
  * @param openLeases the numbers of the writers' leases in that snapshot
  * @param uncertainUpTo files of leases up to this number may be alive though unlisted
+ * @param unreadExcerpts further files that may be alive though unlisted
  * @param keptUpTo files of leases up to this number are kept for {@link LaggingGateways}
  */
-record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo, long keptUpTo) {
-    /** The horizon of a cluster in which no gateway lags. */
+record CollectionHorizon(
+        long revision, Set<Long> openLeases, long uncertainUpTo, Set<UnreadExcerpt> unreadExcerpts, long keptUpTo) {
+    /** What is wanted from under a manifest that could not be read, and a bound on the leases of what that lists. */
+    record UnreadExcerpt(Excerpt excerpt, long upTo) {
+        boolean mayInclude(FileRef file) {
+            return file.id().lease() <= upTo && excerpt.includes(file);
+        }
+    }
+
+    /** The horizon of a cluster in which no gateway lags, and no excerpt is unread. */
     CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
-        this(revision, openLeases, uncertainUpTo, 0);
+        this(revision, openLeases, uncertainUpTo, Set.of(), 0);
     }
 
     /** Whether this horizon covers the files of all leases that had begun by an earlier revision. */
     boolean coversAllUpTo(long earlier) {
-        return uncertainUpTo == 0 && coversAllButUnreadUpTo(earlier);
+        return uncertainUpTo == 0 && unreadExcerpts.isEmpty() && coversAllButUnreadUpTo(earlier);
     }
 
     /** Whether it would, if every manifest could be read. */
@@ -31,11 +41,19 @@ record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo
 
     /** Whether a group that was whole at an earlier horizon still is: no recovery has come between, and no more files are known. */
     boolean upholds(CollectionHorizon earlier) {
-        return Lineage.startOf(revision) == Lineage.startOf(earlier.revision) && uncertainUpTo >= earlier.uncertainUpTo;
+        return Lineage.startOf(revision) == Lineage.startOf(earlier.revision)
+                && uncertainUpTo >= earlier.uncertainUpTo
+                && unreadExcerpts.containsAll(earlier.unreadExcerpts);
     }
 
     boolean covers(FileRef file) {
         long lease = file.id().lease();
-        return Math.max(uncertainUpTo, keptUpTo) < lease && lease <= revision && !openLeases.contains(lease);
+        return keptUpTo < lease && lease <= revision && !openLeases.contains(lease) && !isUncertainOf(file);
+    }
+
+    /** Whether the file may be alive though unlisted. */
+    boolean isUncertainOf(FileRef file) {
+        return file.id().lease() <= uncertainUpTo
+                || unreadExcerpts.stream().anyMatch(unread -> unread.mayInclude(file));
     }
 }

@@ -11,6 +11,8 @@ import dev.weft.store.FileRef;
 import dev.weft.store.LostFileException;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.store.lease.LapsedReaders;
+import dev.weft.store.maintenance.StoreMaintenance.Need;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,18 +24,20 @@ import java.util.function.Supplier;
 public final class MaintenanceLeadership {
     private static final Endpoint<Void, StoreStatus> STATUS =
             new Endpoint<>("store.status", Void.class, StoreStatus.class);
-    private static final Endpoint<FileRef, Boolean> GIVEN_UP =
-            new Endpoint<>("store.given-up", FileRef.class, Boolean.class);
+    private static final Endpoint<FileRef, Need> NEED = new Endpoint<>("store.need", FileRef.class, Need.class);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final ClusterNode cluster;
+    private final LapsedReaders lapsedReaders;
     private final Supplier<StoreMaintenance> newMaintenance;
     private volatile StoreMaintenance storeMaintenance;
     private volatile StoreStatus status;
 
-    public MaintenanceLeadership(ClusterNode cluster, Supplier<StoreMaintenance> newMaintenance) {
+    public MaintenanceLeadership(
+            ClusterNode cluster, LapsedReaders lapsedReaders, Supplier<StoreMaintenance> newMaintenance) {
         this.cluster = cluster;
+        this.lapsedReaders = lapsedReaders;
         this.newMaintenance = newMaintenance;
         LaggingGateways.serve(cluster);
         cluster.rpc()
@@ -41,7 +45,7 @@ public final class MaintenanceLeadership {
                         STATUS,
                         _ -> Optional.ofNullable(status)
                                 .orElseThrow(() -> new ClusterException("No round of maintenance has finished here")));
-        cluster.rpc().handle(GIVEN_UP, this::hasGivenUp);
+        cluster.rpc().handle(NEED, this::needOf);
     }
 
     public void step() {
@@ -62,12 +66,23 @@ public final class MaintenanceLeadership {
 
     /**
      * Decides what to tell the reader of a file that no holder has. The file is lost only if it is still needed. Otherwise
-     * it was collected after the reader's pin or lease had lapsed, which only the leader knows.
+     * it was collected after the reader's pin or lease had lapsed. The leader knows which, unless a lost manifest may list the
+     * file. Then it is lost unless some reader still relies on a pin or a lease that has lapsed.
      */
     public UnreadableFileException explain(LostFileException absence) throws InterruptedException {
         FileRef file = absence.file();
-        return askLeader(GIVEN_UP, file)
-                .map(givenUp -> givenUp ? UnreadableFileException.collected(file, absence.machines()) : absence)
+        return askLeader(NEED, file)
+                .map(need -> switch (need) {
+                    case NEEDED -> absence;
+                    case GIVEN_UP -> UnreadableFileException.collected(file, absence.machines());
+                    case PERHAPS_UNDER_A_LOST_MANIFEST ->
+                        lapsedReaders.mayRead(file)
+                                ? UnreadableFileException.unreachable(
+                                        file,
+                                        absence.machines(),
+                                        "no copy was found, and the snapshot that needed it may have expired")
+                                : absence;
+                })
                 .orElseGet(() -> UnreadableFileException.unreachable(
                         file,
                         absence.machines(),
@@ -81,10 +96,10 @@ public final class MaintenanceLeadership {
                         null));
     }
 
-    private boolean hasGivenUp(FileRef file) {
+    private Need needOf(FileRef file) {
         return Optional.ofNullable(storeMaintenance)
                 .filter(_ -> cluster.catalog().isLeader())
-                .flatMap(acting -> acting.hasGivenUp(file))
+                .flatMap(acting -> acting.needOf(file))
                 .orElseThrow(() -> new ClusterException("The live files are not known here"));
     }
 

@@ -1,8 +1,15 @@
 package dev.weft.store.maintenance;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.LostFileException;
+import dev.weft.store.Manifest;
+import dev.weft.store.maintenance.CollectionHorizon.UnreadExcerpt;
 import io.airlift.log.Logger;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -16,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The files that can be reached from a changing set of roots. Manifests never change and cannot form cycles, so
@@ -29,19 +38,39 @@ final class Reachability {
     /** What the last update did to one group's files. */
     record Change(Set<FileRef> added, Set<FileRef> removed) {}
 
+    /** A reference to a file, and to everything under it unless there is an excerpt. */
+    private record Link(FileRef file, Optional<Excerpt> excerpt) {
+        Link(FileRef file) {
+            this(file, Optional.empty());
+        }
+
+        Stream<Link> children(Manifest manifest) {
+            return IntStream.range(0, manifest.children().size())
+                    .mapToObj(child -> new Link(
+                            manifest.children().get(child),
+                            Optional.ofNullable(manifest.excerpts().get(child)).or(() -> excerpt)))
+                    .filter(child -> excerpt.isEmpty() || excerpt.get().includes(child.file()));
+        }
+    }
+
     private static final class GroupFiles {
         final Map<FileRef, Integer> references = new ConcurrentHashMap<>();
         long bytes;
     }
 
     private final Map<Integer, GroupFiles> filesByGroup = new ConcurrentHashMap<>();
-    private final Map<FileRef, List<FileRef>> children = new HashMap<>();
+
+    /** How many references there are to each live manifest, whole and to each of its excerpts. */
+    private final Multiset<Link> manifests = HashMultiset.create();
+
+    /** What those manifests list that have been read. Their payloads are left out. */
+    private final Map<Link, Manifest> contents = new HashMap<>();
 
     /** Live manifests that could not be read yet, each with a bound on the leases of what it lists. */
-    private final Map<FileRef, Long> unread = new LinkedHashMap<>();
+    private final Map<Link, Long> unread = new LinkedHashMap<>();
 
     /** Those of the unread manifests that were lost when they were last tried. */
-    private final Set<FileRef> lost = new HashSet<>();
+    private final Set<Link> lost = new HashSet<>();
 
     private final Map<Integer, Change> changes = new HashMap<>();
     private Set<FileRef> roots = Set.of();
@@ -49,32 +78,48 @@ final class Reachability {
     /**
      * @param revision of a snapshot taken since the last update
      * @param namedAt for some roots, the revision of an entry that names them, by which all files under them were written
-     * @param reader gives a manifest's children, or throws a {@link ClusterException}
+     * @param reader reads a manifest, or throws a {@link ClusterException}
      */
-    void update(
-            Set<FileRef> newRoots, long revision, Map<FileRef, Long> namedAt, Function<FileRef, List<FileRef>> reader) {
+    void update(Set<FileRef> newRoots, long revision, Map<FileRef, Long> namedAt, Function<FileRef, Manifest> reader) {
         changes.clear();
         // A manifest that we knew of before the snapshot was taken can only list files of leases that had begun by
         // then.
         unread.replaceAll((_, bound) -> Math.min(bound, revision));
-        Deque<FileRef> toRead = new ArrayDeque<>(unread.keySet());
+        Deque<Link> toRead = new ArrayDeque<>(unread.keySet());
         newRoots.stream()
                 .filter(root -> !roots.contains(root))
-                .forEach(root -> retain(root, namedAt.getOrDefault(root, NOT_YET_KNOWN), toRead));
+                .forEach(root -> retain(new Link(root), namedAt.getOrDefault(root, NOT_YET_KNOWN), toRead));
         expand(toRead, reader);
         roots.stream().filter(root -> !newRoots.contains(root)).forEach(this::release);
         roots = newRoots;
     }
 
-    /** Files of leases up to this number may be alive without our knowing. Zero if we have read every manifest. */
+    /** Any file of a lease up to this number may be alive without our knowing. Zero if we have read every whole manifest. */
     long uncertainUpTo() {
-        return unread.values().stream().mapToLong(Long::longValue).max().orElse(0);
+        return unread.entrySet().stream()
+                .filter(manifest -> manifest.getKey().excerpt().isEmpty())
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+    }
+
+    /** The further files that may be alive without our knowing. */
+    Set<UnreadExcerpt> unreadExcerpts() {
+        return unread.entrySet().stream()
+                .flatMap(manifest -> manifest.getKey().excerpt().stream()
+                        .map(excerpt -> new UnreadExcerpt(excerpt, manifest.getValue())))
+                .collect(toSet());
+    }
+
+    boolean hasReadEverything() {
+        return unread.isEmpty();
     }
 
     /** A live manifest that could not be read, and that is not known to be lost. */
     Optional<FileRef> anyManifestOutOfReach() {
         return unread.keySet().stream()
                 .filter(manifest -> !lost.contains(manifest))
+                .map(Link::file)
                 .findFirst();
     }
 
@@ -102,15 +147,16 @@ final class Reachability {
         return changes.getOrDefault(group, new Change(Set.of(), Set.of()));
     }
 
-    private void expand(Deque<FileRef> toRead, Function<FileRef, List<FileRef>> reader) {
+    private void expand(Deque<Link> toRead, Function<FileRef, Manifest> reader) {
         int failures = 0;
         while (!toRead.isEmpty() && failures < FAILED_READS_MAX) {
-            FileRef manifest = toRead.poll();
+            Link manifest = toRead.poll();
             long bound = unread.remove(manifest);
             lost.remove(manifest);
             try {
-                children.put(manifest, reader.apply(manifest));
-                children.get(manifest).forEach(child -> retain(child, bound, toRead));
+                Manifest read = reader.apply(manifest.file());
+                contents.put(manifest, new Manifest(read.children(), new byte[0], read.excerpts()));
+                manifest.children(read).forEach(child -> retain(child, bound, toRead));
             } catch (ClusterException e) {
                 log.debug("Cannot read a manifest: %s", e.getMessage());
                 // The manifest goes to the back of the queue, so that lost manifests cannot starve the others.
@@ -123,36 +169,43 @@ final class Reachability {
         }
     }
 
-    private void retain(FileRef file, long bound, Deque<FileRef> toRead) {
+    private void retain(Link link, long bound, Deque<Link> toRead) {
+        FileRef file = link.file();
         GroupFiles groupFiles = filesByGroup.computeIfAbsent(file.group(), _ -> new GroupFiles());
         if (groupFiles.references.merge(file, 1, Integer::sum) == 1) {
             groupFiles.bytes += file.size();
             changeOf(file).added().add(file);
-            if (file.manifest()) {
-                unread.put(file, bound);
-                toRead.addFirst(file);
-            }
+        }
+        if (file.manifest() && manifests.add(link, 1) == 0) {
+            unread.put(link, bound);
+            toRead.addFirst(link);
         }
     }
 
     private void release(FileRef root) {
-        Deque<FileRef> released = new ArrayDeque<>(List.of(root));
+        Deque<Link> released = new ArrayDeque<>(List.of(new Link(root)));
         while (!released.isEmpty()) {
-            FileRef file = released.pop();
-            GroupFiles groupFiles = filesByGroup.get(file.group());
-            if (groupFiles.references.compute(file, (_, count) -> count == 1 ? null : count - 1) != null) {
-                continue;
+            Link link = released.pop();
+            dropReference(link.file());
+            if (link.file().manifest() && manifests.remove(link, 1) == 1) {
+                unread.remove(link);
+                lost.remove(link);
+                Stream.ofNullable(contents.remove(link)).flatMap(link::children).forEach(released::add);
             }
-            groupFiles.bytes -= file.size();
-            if (groupFiles.references.isEmpty()) {
-                filesByGroup.remove(file.group());
-            }
-            if (!changeOf(file).added().remove(file)) {
-                changeOf(file).removed().add(file);
-            }
-            unread.remove(file);
-            lost.remove(file);
-            released.addAll(Optional.ofNullable(children.remove(file)).orElse(List.of()));
+        }
+    }
+
+    private void dropReference(FileRef file) {
+        GroupFiles groupFiles = filesByGroup.get(file.group());
+        if (groupFiles.references.compute(file, (_, count) -> count == 1 ? null : count - 1) != null) {
+            return;
+        }
+        groupFiles.bytes -= file.size();
+        if (groupFiles.references.isEmpty()) {
+            filesByGroup.remove(file.group());
+        }
+        if (!changeOf(file).added().remove(file)) {
+            changeOf(file).removed().add(file);
         }
     }
 

@@ -84,7 +84,8 @@ final class Stocktaking {
     /** What keeps the group's repair or move from ending by itself, if anything does. */
     private Optional<String> obstacle(CopyGroup group, boolean shortOfHolders) {
         return anyLost(group)
-                .map(file -> "a disk with the lost file %s, or the drop of what needs that file".formatted(file))
+                .map(file -> "%s with the lost file %s, or the drop of what needs that file"
+                        .formatted(formerFolders(group), file))
                 .or(() -> naming(
                         "another machine that can take the copies of %s",
                         group.staying().filter(this::isDraining)))
@@ -100,12 +101,22 @@ final class Stocktaking {
                 .or(() -> Optional.of("another machine that is up and has room").filter(_ -> shortOfHolders));
     }
 
+    /** Names the folders on which the group's files were last seen, and on which no node runs any more. */
+    private String formerFolders(CopyGroup group) {
+        String folders = group.holders().stream()
+                .filter(holder -> !isMember(holder))
+                .map(holder -> "the folder of node %s (last on %s)".formatted(holder.node(), holder.machine()))
+                .sorted()
+                .collect(joining(" or "));
+        return folders.isEmpty() ? "a disk" : folders;
+    }
+
     private Optional<String> awaitedReports(CopyGroup group) {
         String otherwise = findings.live()
                 .anyManifestOutOfReach()
                 .map(manifest -> "a copy of file " + manifest)
                 .orElse(
-                        findings.live().uncertainUpTo() > 0
+                        !findings.live().hasReadEverything()
                                 ? "the drop of what needs a lost file"
                                 : "the end of the writes under way");
         return naming(

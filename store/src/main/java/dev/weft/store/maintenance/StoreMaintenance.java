@@ -45,6 +45,13 @@ public final class StoreMaintenance {
      */
     private record Listing(CollectionHorizon horizon, boolean mayGrow) {}
 
+    enum Need {
+        NEEDED,
+        /** Nothing in the catalog needs the file any more, so its copies may have been deleted. */
+        GIVEN_UP,
+        PERHAPS_UNDER_A_LOST_MANIFEST
+    }
+
     private final ClusterNode cluster;
     private final Executor executor;
     private final Function<FileRef, Manifest> manifests;
@@ -60,6 +67,9 @@ public final class StoreMaintenance {
 
     /** The groups that had every live file in the last round. */
     private Set<Integer> wholeGroups = Set.of();
+
+    /** The groups that had lost files in the last round. */
+    private Set<Integer> damagedGroups = Set.of();
 
     /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
     public StoreMaintenance(
@@ -81,17 +91,18 @@ public final class StoreMaintenance {
         Snapshot snapshot = cluster.catalog().snapshot();
         LeaseCensus.Result claimed = census.take(snapshot);
         lists.nextRound();
-        live.update(
-                claimed.roots(),
-                snapshot.revision(),
-                rootRevisions(snapshot),
-                manifest -> manifests.apply(manifest).children());
+        live.update(claimed.roots(), snapshot.revision(), rootRevisions(snapshot), manifests);
         known = Optional.of(new Listing(
-                new CollectionHorizon(snapshot.revision(), claimed.openLeases(), live.uncertainUpTo()),
+                new CollectionHorizon(
+                        snapshot.revision(), claimed.openLeases(), live.uncertainUpTo(), live.unreadExcerpts(), 0),
                 live.anyManifestOutOfReach().isPresent()));
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
         var horizon = new CollectionHorizon(
-                snapshot.revision(), claimed.openLeases(), uncertainUpTo, laggingGateways.keptUpTo(snapshot));
+                snapshot.revision(),
+                claimed.openLeases(),
+                uncertainUpTo,
+                live.unreadExcerpts(),
+                laggingGateways.keptUpTo(snapshot));
 
         List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
@@ -102,23 +113,37 @@ public final class StoreMaintenance {
                 .map(CopyGroup::id)
                 .collect(toSet());
         StoreStatus status = new Stocktaking(snapshot, horizon, lastFindings).status(groups);
+        logNewLosses(status);
         mover.act(snapshot, groups, horizon, lastFindings);
         return status;
     }
 
     /**
-     * Whether nothing in the catalog needs the file any more, so that its copies may have been deleted. That is not known
-     * before the first round, nor while a manifest that may list the file is out of reach. Any thread may call this.
+     * Whether the file is still needed. That is not known before the first round, nor while a manifest that may list the
+     * file is out of reach. Any thread may call this.
      */
-    Optional<Boolean> hasGivenUp(FileRef file) {
+    Optional<Need> needOf(FileRef file) {
         return known.flatMap(listing -> {
             if (live.contains(file)) {
-                return Optional.of(false);
+                return Optional.of(Need.NEEDED);
             }
-            return listing.mayGrow() && file.id().lease() <= listing.horizon().uncertainUpTo()
-                    ? Optional.empty()
-                    : Optional.of(listing.horizon().covers(file));
+            if (listing.horizon().isUncertainOf(file)) {
+                return listing.mayGrow() ? Optional.empty() : Optional.of(Need.PERHAPS_UNDER_A_LOST_MANIFEST);
+            }
+            return Optional.of(listing.horizon().covers(file) ? Need.GIVEN_UP : Need.NEEDED);
         });
+    }
+
+    /** Says once for each group that it has lost files, and which folders would bring them back. */
+    private void logNewLosses(StoreStatus status) {
+        List<StoreStatus.Group> damaged =
+                status.groups().stream().filter(group -> group.lostFiles() > 0).toList();
+        damaged.stream()
+                .filter(group -> !damagedGroups.contains(group.id()))
+                .forEach(group -> log.warn(
+                        "Copy group %d has lost files, and waits for %s",
+                        group.id(), group.waitsFor().orElse("their disks")));
+        damagedGroups = damaged.stream().map(StoreStatus.Group::id).collect(toSet());
     }
 
     /** The earliest revision at which an entry of the snapshot was written that names each root. */

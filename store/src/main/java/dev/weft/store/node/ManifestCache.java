@@ -3,17 +3,26 @@ package dev.weft.store.node;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.transfer.FileRefs;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** The stored form of manifests (a version, the children, the payload) and a cache of the parsed ones. */
 final class ManifestCache {
     private static final int VERSION = 1;
+
+    /** The version of a manifest that has excerpts, which follow its children. */
+    private static final int EXCERPTS_VERSION = 2;
+
+    private static final int EXCERPT_BYTES = 2 * Integer.BYTES + Long.BYTES;
     private static final long CACHE_BYTES =
             Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
     private static final int HEAP_BYTES_PER_CHILD = 76;
@@ -32,9 +41,16 @@ final class ManifestCache {
     }
 
     static ByteBuffer encode(Manifest manifest) {
-        var bytes =
-                ByteBuffer.allocate(Integer.BYTES + FileRefs.sizeOf(manifest.children()) + manifest.payload().length);
-        FileRefs.write(manifest.children(), bytes.putInt(VERSION));
+        Map<Integer, Excerpt> excerpts = new TreeMap<>(manifest.excerpts());
+        int excerptBytes = excerpts.isEmpty() ? 0 : Integer.BYTES + EXCERPT_BYTES * excerpts.size();
+        var bytes = ByteBuffer.allocate(
+                Integer.BYTES + FileRefs.sizeOf(manifest.children()) + excerptBytes + manifest.payload().length);
+        FileRefs.write(manifest.children(), bytes.putInt(excerpts.isEmpty() ? VERSION : EXCERPTS_VERSION));
+        if (!excerpts.isEmpty()) {
+            bytes.putInt(excerpts.size());
+            excerpts.forEach((child, excerpt) ->
+                    bytes.putInt(child).putInt(excerpt.recordBytes()).putLong(excerpt.recordsMax()));
+        }
         return bytes.put(manifest.payload()).flip();
     }
 
@@ -55,10 +71,15 @@ final class ManifestCache {
     }
 
     private static Manifest decode(FileRef file, ByteBuffer bytes) {
-        UnknownFormat.check("Manifest " + file, bytes.getInt(), VERSION);
+        int version = bytes.getInt();
+        UnknownFormat.check("Manifest " + file, version, version == EXCERPTS_VERSION ? EXCERPTS_VERSION : VERSION);
         List<FileRef> children = FileRefs.read(bytes);
+        Map<Integer, Excerpt> excerpts = new HashMap<>();
+        for (int left = version == EXCERPTS_VERSION ? bytes.getInt() : 0; left > 0; left--) {
+            excerpts.put(bytes.getInt(), new Excerpt(bytes.getInt(), bytes.getLong()));
+        }
         byte[] payload = new byte[bytes.remaining()];
         bytes.get(payload);
-        return new Manifest(children, payload);
+        return new Manifest(children, payload, excerpts);
     }
 }

@@ -23,6 +23,7 @@ import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.disk.MemoryDrafts;
 import dev.weft.store.group.GroupView;
+import dev.weft.store.lease.LapsedReaders;
 import dev.weft.store.lease.OpenLeases;
 import dev.weft.store.lease.SnapshotPins;
 import dev.weft.store.maintenance.MaintenanceLeadership;
@@ -83,7 +84,9 @@ public final class StoreNode implements Store {
         locator = new CopyLocator(cluster, executor, copies, view);
         manifestCache = new ManifestCache(this::readAll);
         maintenanceLeadership = new MaintenanceLeadership(
-                cluster, () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, random));
+                cluster,
+                new LapsedReaders(cluster, executor, leases, pins),
+                () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, random));
         var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
         new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());

@@ -53,7 +53,7 @@ public final class FileReader {
 
     private enum Miss {
         NO_COPY("has no good copy"),
-        GONE("has lost its disk or left the cluster"),
+        GONE("no longer runs on the folder of node %s"),
         CANNOT_READ("cannot read its disk"),
         SILENT("does not answer");
 
@@ -69,6 +69,10 @@ public final class FileReader {
                 case NO_GOOD_COPY -> Optional.of(NO_COPY);
                 case CANNOT_READ -> Optional.of(CANNOT_READ);
             };
+        }
+
+        String said(Holder holder) {
+            return "machine " + holder.machine() + " " + words.formatted(holder.node());
         }
 
         boolean mayPass() {
@@ -209,7 +213,7 @@ public final class FileReader {
 
     private static UnreadableFileException unreadable(FileRef file, Map<Holder, Miss> misses, boolean certain) {
         String details = misses.entrySet().stream()
-                .map(miss -> "machine " + miss.getKey().machine() + " " + miss.getValue().words)
+                .map(miss -> miss.getValue().said(miss.getKey()))
                 .sorted()
                 .collect(joining("; "));
         List<String> machines = misses.keySet().stream()

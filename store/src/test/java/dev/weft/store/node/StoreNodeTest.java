@@ -10,8 +10,8 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,6 +45,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stores on real directories in one process. Rounds of maintenance happen only when a test asks for them. */
@@ -461,24 +463,67 @@ final class StoreNodeTest {
         assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(3);
     }
 
-    @Test
-    @KnownBug(value = "writes-are-lost-if-disks-replaced-in-turn-return-together", failsWith = "is lost")
-    void aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether() throws IOException {
+    /** The only copies are then in folders on which no node runs, so nothing can read them before one of those is back. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether(int needed, boolean asFurtherNode)
+            throws IOException {
         start(2);
-        commit("old", CopyPlacement.table());
+        FileRef old = commit("old", CopyPlacement.table());
         List<Member> withDisks = List.of(self(0), self(1));
         for (int node = 0; node < 2; node++) {
             replaceDisks(node);
             runMaintenance();
         }
-        FileRef file = commit("new", CopyPlacement.table());
+        List<Member> standIns = List.of(self(0), self(1));
+        FileRef file;
+        FileRef root;
+        try (OpenLease open = store(0).openLease("test")) {
+            file = store(0).write(open.lease(), CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes))
+                    .ref();
+            root = manifest(open.lease(), List.of(file));
+            publish(open.lease(), "new", root);
+        }
 
         for (int node = 0; node < 2; node++) {
             nodes.set(node, open(cluster.start(withDisks.get(node))));
         }
+        // An empty group would be given up after ten grace periods.
+        for (int twice = 0; twice < 6; twice++) {
+            runMaintenanceBeyondTheGracePeriod();
+        }
+
+        String[] folders = standIns.stream()
+                .map(standIn -> "folder of node " + standIn.id())
+                .toArray(String[]::new);
+        assertThatThrownBy(() -> store(0).readManifest(root))
+                .isInstanceOf(LostFileException.class)
+                .hasMessageContainingAll(folders);
+        assertThat(store(0).status().lostFiles()).isEqualTo(1);
+        assertThat(waits()).anySatisfy(wait -> assertThat(wait).contains(folders));
+        assertThat(store(0).readAll(old)).isEqualTo(bytes);
+
+        if (asFurtherNode) {
+            nodes.add(open(cluster.start(asWorkerOnAnotherPort(standIns.get(needed)))));
+            runMaintenance();
+            setState(Member.State.DRAINING, id(2));
+            runMaintenance();
+            assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+            nodes.remove(2).cluster().close();
+        } else {
+            nodes.set(needed, open(cluster.start(standIns.get(needed))));
+            runMaintenance();
+            assertThat(store(0).status().missingCopies()).isZero();
+            nodes.set(needed, open(cluster.start(withDisks.get(needed))));
+        }
         runMaintenance();
 
-        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(store(0).readManifest(root).children()).containsExactly(file);
+        for (FileRef each : List.of(old, file)) {
+            assertThat(store(0).readAll(each)).isEqualTo(bytes);
+            assertThat(copiesOf(each)).containsExactly(0, 1);
+        }
+        assertThat(store(0).status().missingCopies()).isZero();
     }
 
     @Test
@@ -574,6 +619,74 @@ final class StoreNodeTest {
         assertThat(copiesOf(later)).isEmpty();
         assertThat(copiesOf(child)).hasSize(2);
         assertThat(store(0).status().lostFiles()).isEqualTo(1);
+    }
+
+    @Test
+    void anExcerptOfALostManifestSparesWhatMayBeInItAndNoOtherFile() throws IOException {
+        start(2);
+        FileRef unrelated = commit("unrelated", CopyPlacement.table());
+        FileRef wanted;
+        FileRef unwanted;
+        FileRef mislaid;
+        try (OpenLease open = store(0).openLease("test")) {
+            wanted = write(open.lease(), 200);
+            unwanted = write(open.lease(), 201);
+            mislaid = manifest(open.lease(), List.of(unwanted, manifest(open.lease(), List.of(wanted))));
+            publish(open.lease(), "t", mislaid);
+        }
+        Path aside = Files.move(copy(0, mislaid), directory.resolve("aside"));
+        Files.delete(copy(1, mislaid));
+        try (OpenLease open = store(0).openLease("test")) {
+            var successor = new Manifest(List.of(mislaid), new byte[0], Map.of(0, new Excerpt(20, 10)));
+            publish(
+                    open.lease(),
+                    "t",
+                    store(0).writeManifest(open.lease(), CopyPlacement.table(), successor)
+                            .ref());
+        }
+        drop("unrelated");
+        runMaintenance();
+        assertThat(copiesOf(unrelated)).isEmpty();
+        assertThat(copiesOf(unwanted)).isEmpty();
+        assertThat(store(0).status().lostFiles()).isEqualTo(1);
+
+        Files.move(aside, copy(0, mislaid));
+        restart(0);
+        runMaintenance();
+        assertThat(copiesOf(mislaid)).hasSize(2);
+        assertThat(copiesOf(wanted)).hasSize(2);
+        assertThat(store(0).status().missingCopies()).isZero();
+
+        drop("t");
+        runMaintenance();
+        assertThat(nodes.getLast().directory()).isEmptyDirectory();
+    }
+
+    @Test
+    void aManifestIsKeptWholeUntilOnlyAnExcerptOfItIsWanted() throws IOException {
+        start(1);
+        try (OpenLease open = store(0).openLease("test")) {
+            FileRef wanted = write(open.lease(), 200);
+            FileRef unwanted = write(open.lease(), 220);
+            FileRef whole = manifest(open.lease(), List.of(wanted, unwanted));
+            var excerpt = new Manifest(List.of(whole), new byte[0], Map.of(0, new Excerpt(20, 10)));
+            FileRef part = store(0).writeManifest(open.lease(), CopyPlacement.table(), excerpt)
+                    .ref();
+            cluster.catalog()
+                    .update(snapshot -> open.lease()
+                            .guardAndEnd(Transaction.on(snapshot))
+                            .put("whole", "", FileRef.names(List.of(whole)))
+                            .put("part", "", FileRef.names(List.of(part)))
+                            .build());
+            runMaintenance();
+            assertThat(copiesOf(unwanted)).hasSize(1);
+
+            drop("whole");
+            runMaintenance();
+            assertThat(copiesOf(unwanted)).isEmpty();
+            assertThat(copiesOf(wanted)).hasSize(1);
+            assertThat(copiesOf(whole)).hasSize(1);
+        }
     }
 
     @Test
@@ -702,9 +815,7 @@ final class StoreNodeTest {
         FileRef file = commit("t", CopyPlacement.modelVersion());
         try (PinnedSnapshot _ = store(3).pin()) {
             drop("t");
-            cluster.network().deliverIf((_, to) -> !to.equals(id(3)));
-            runMaintenanceBeyondTheGracePeriod();
-            cluster.network().deliverIf((_, _) -> true);
+            letLeasesLapse(3);
             assertThat(copiesOf(file)).isEmpty();
 
             for (int reader : List.of(2, 3)) {
@@ -733,14 +844,74 @@ final class StoreNodeTest {
     }
 
     @Test
-    @KnownBug(value = "collected-file-is-called-lost-beside-a-lost-manifest", failsWith = "is lost")
     void aCollectedFileIsNotCalledLostWhileANewerManifestIs() throws IOException {
-        start(2);
-        FileRef collected = commitAndCollect();
-        commitUnderALostManifest("newer");
-        runMaintenance();
+        start(3);
+        FileRef collected = commit("t", CopyPlacement.modelVersion());
+        try (PinnedSnapshot _ = store(2).pin()) {
+            drop("t");
+            letLeasesLapse(2);
+            assertThat(copiesOf(collected)).isEmpty();
+            commitUnderALostManifest("newer");
+            runMaintenance();
 
-        assertThatThrownBy(() -> store(1).readAll(collected)).hasMessageContaining("can be retried");
+            for (int reader : List.of(1, 2)) {
+                assertThatThrownBy(() -> store(reader).readAll(collected)).hasMessageContaining("can be retried");
+            }
+        }
+    }
+
+    @Test
+    void aFileOfALapsedLeaseIsNotCalledLostWhileANewerManifestIs() throws IOException {
+        start(3);
+        try (OpenLease open = store(2).openLease("test")) {
+            FileRef collected = store(0).write(open.lease(), CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes))
+                    .ref();
+            letLeasesLapse(2);
+            commitUnderALostManifest("newer");
+            runMaintenance();
+
+            assertThatThrownBy(() -> store(1).readAll(collected)).hasMessageContaining("can be retried");
+        }
+    }
+
+    /** A reader that has the manifest in its cache would otherwise try for ever. */
+    @Test
+    void aFileThatIsLostWithItsManifestIsCalledLostOnceNoLapsedPinCanNameIt() throws IOException {
+        start(3);
+        FileRef child = commitUnderALostManifest("t");
+        for (int holder : copiesOf(child)) {
+            Files.delete(copy(holder, child));
+        }
+        try (PinnedSnapshot _ = store(2).pin()) {
+            letLeasesLapse(2);
+        }
+
+        try (PinnedSnapshot _ = store(2).pin()) {
+            runMaintenance();
+            assertThatThrownBy(() -> store(1).readAll(child)).isInstanceOf(LostFileException.class);
+        }
+    }
+
+    @Test
+    void aLapsedPinStaysLapsedWhenItsNodeTakesAnother() throws IOException {
+        start(3);
+        FileRef collected = commit("t", CopyPlacement.modelVersion());
+        try (PinnedSnapshot _ = store(2).pin()) {
+            drop("t");
+            letLeasesLapse(2);
+            store(2).pin().close();
+            runMaintenance();
+
+            assertThatThrownBy(() -> store(1).readAll(collected))
+                    .hasMessageContaining("has expired; the statement can be retried");
+            assertThat(store(0).status().lostFiles()).isZero();
+        }
+    }
+
+    private void letLeasesLapse(int node) {
+        cluster.network().deliverIf((_, to) -> !to.equals(id(node)));
+        runMaintenanceBeyondTheGracePeriod();
+        cluster.network().deliverIf((_, _) -> true);
     }
 
     private FileRef commitAndCollect() {
@@ -822,6 +993,19 @@ final class StoreNodeTest {
                 old.machine(),
                 old.rack(),
                 old.gateway(),
+                old.computes(),
+                old.cores(),
+                old.memoryBytes(),
+                old.state());
+    }
+
+    private static Member asWorkerOnAnotherPort(Member old) {
+        return new Member(
+                old.id(),
+                new Address("127.0.0.1", 9),
+                old.machine(),
+                old.rack(),
+                false,
                 old.computes(),
                 old.cores(),
                 old.memoryBytes(),
@@ -984,6 +1168,11 @@ final class StoreNodeTest {
             publish(open.lease(), key, file);
             return file;
         }
+    }
+
+    private FileRef write(Lease lease, int size) {
+        return store(0).write(lease, CopyPlacement.table(), ByteBuffer.wrap(bytes, 0, size))
+                .ref();
     }
 
     private FileRef manifest(Lease lease, List<FileRef> children) {

@@ -1,6 +1,9 @@
 package dev.weft.training.version;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
@@ -9,6 +12,7 @@ import dev.weft.training.model.ModelException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,8 +39,8 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
      * A file of losses. Its layout is covered by the format of the {@link VersionManifest} that names it.
      *
      * @param file holds the losses, or is the manifest of a version whose history has them
-     * @param lost whether the history does not keep the file alive, because it was lost when a restore was made. A file that is
-     *     lost at any other time stays in the history, since its disks may come back
+     * @param lost whether the history does not keep the file alive, because it comes from a backup that lacked the file. In the
+     *     cluster where it was lost a file stays in the history, since its disks may come back
      */
     public record Segment(FileRef file, long firstIteration, long lastIteration, boolean lost) {
         public Segment(FileRef file, long firstIteration, long lastIteration) {
@@ -85,6 +89,16 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
                 .toList();
     }
 
+    /**
+     * For each manifest among the {@link #files}, which of its own files the history needs. Those are files of losses, of
+     * which none has more than one for each iteration up to the manifest's version.
+     */
+    Map<FileRef, Excerpt> excerpts() {
+        return segments.stream()
+                .filter(segment -> !segment.lost() && segment.file().manifest())
+                .collect(toMap(Segment::file, segment -> new Excerpt(LOSS_BYTES, segment.lastIteration())));
+    }
+
     /** The same history, which no longer depends on some files. It is for another cluster, where they cannot come back. */
     public LossHistory without(Set<FileRef> absent) {
         return new LossHistory(
@@ -108,7 +122,7 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
         if (!recent.isEmpty()) {
             sealed.add(write(recent, store, lease, placement));
         }
-        sealed.add(new Segment(manifest, firstIteration, lastIteration, true));
+        sealed.add(new Segment(manifest, firstIteration, lastIteration));
         return new LossHistory(sealed, List.of());
     }
 

@@ -7,13 +7,16 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
+import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What a version's manifest says. Any node can read it, and through it any part of the version. */
@@ -63,8 +66,11 @@ public record VersionManifest(
     }
 
     public Manifest toManifest() {
-        return new Manifest(
-                Stream.concat(stateFiles().stream(), history.files().stream()).toList(), Json.pack(this));
+        List<FileRef> children =
+                Stream.concat(stateFiles().stream(), history.files().stream()).toList();
+        Map<Integer, Excerpt> excerpts = new HashMap<>();
+        history.excerpts().forEach((manifest, excerpt) -> excerpts.put(children.indexOf(manifest), excerpt));
+        return new Manifest(children, Json.pack(this), excerpts);
     }
 
     public List<FileRef> tileFiles() {

@@ -3,7 +3,6 @@ package dev.weft.training.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class LossHistoryTest {
     /** The store collects whatever no live manifest lists. */
     @Test
-    @KnownBug(value = "gap-in-a-history-outlasts-the-return-of-its-disks", failsWith = "the files that it keeps alive")
     void aVersionKeepsAliveWhatWouldFillTheGapInItsHistory(@TempDir Path directory) {
         try (ClusterNode node = new MemoryCluster().addNode();
                 Store store = StoreNode.start(node, directory);

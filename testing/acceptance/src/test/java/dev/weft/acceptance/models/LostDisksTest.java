@@ -11,6 +11,7 @@ import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** More disks are lost than a commit has copies. Here a version is due for its third after a second, not five minutes. */
 final class LostDisksTest {
+    /** The number of this error, since JDBC does not give its name. */
+    private static final int FILE_LOST = 0x7E00_0004;
+
     private static LocalCluster cluster;
     private static Sql sql;
 
@@ -151,22 +155,35 @@ final class LostDisksTest {
         assertThat(sql.longValue("SELECT count(loss) FROM patient.history")).isEqualTo(229);
     }
 
-    /** The cluster is one of its own, since a gateway that has read a manifest keeps it in memory. */
+    /**
+     * The cluster is one of its own, since a gateway that has read a manifest keeps it in memory. Of the lost version's losses,
+     * 200 are in a file that stays on the disks, and 10 in its manifest.
+     */
     @Test
-    void aRestorePastALostVersionNamesTheGapInTheHistory() throws IOException {
+    void aRestorePastALostVersionNamesTheGapInTheHistory(@TempDir Path backup) throws IOException {
         try (LocalCluster pair = LocalCluster.of(2).threads(1).start()) {
             Map<Path, byte[]> mislaid = new HashMap<>();
             List<Path> before;
+            List<Path> ofTheTable;
             try (Sql client = pair.connect()) {
                 client.execute(
-                        "CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8]) AS SELECT n * 0.1e0 x, n % 2 odd FROM UNNEST(sequence(1, 100)) t(n)");
+                        "CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2, keep_jobs = 0) AS SELECT n * 0.1e0 x, n % 2 odd FROM UNNEST(sequence(1, 100)) t(n)");
                 client.execute("TRAIN MODEL m TO VERSION 5 WITH (commit_every = 5)");
+                client.execute("ALTER MODEL m SET TAG early TO VERSION 5");
+                List<Path> ofTheModel = copiesIn(pair);
+                client.execute(
+                        "CREATE TABLE older AS SELECT n, md5(to_big_endian_64(n)) AS noise FROM UNNEST(sequence(1, 10000)) t(n)");
                 before = copiesIn(pair);
-                client.execute("TRAIN MODEL m TO VERSION 10 WITH (commit_every = 5)");
+                ofTheTable = before.stream()
+                        .filter(copy -> !ofTheModel.contains(copy)
+                                && copy.getFileName().toString().startsWith("f-"))
+                        .toList();
+                client.execute("TRAIN MODEL m TO VERSION 210 WITH (commit_every = 200)");
+                client.execute("CREATE TABLE gone AS SELECT 1 AS n");
             }
             pair.killAll();
             for (Path copy : copiesIn(pair)) {
-                if (!before.contains(copy)) {
+                if (!before.contains(copy) && !isSegmentOf(200, copy)) {
                     mislaid.put(copy, Files.readAllBytes(copy));
                     Files.delete(copy);
                 }
@@ -175,18 +192,39 @@ final class LostDisksTest {
             pair.awaitHealthy();
 
             try (Sql client = pair.connect()) {
-                client.execute("ALTER MODEL m RESTORE VERSION 5");
-                assertThatThrownBy(() -> client.rows("SELECT count(*) FROM m.history"))
-                        .hasMessageContaining("The losses of iterations 6 to 10 are lost");
-                assertThat(client.longValue("SELECT count(*) FROM m.history WHERE iteration NOT BETWEEN 6 AND 10"))
-                        .isEqualTo(5);
                 Await.until(
                         "weft status counts the lost manifest",
                         () -> pair.weft("status").out().contains("Lost files: "));
                 assertThat(pair.weft("status").exitCode()).isEqualTo(1);
+                assertThatThrownBy(() -> client.rows("SELECT * FROM gone"))
+                        .cause()
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getErrorCode()).isEqualTo(FILE_LOST));
+                client.execute("DROP TABLE gone");
+                client.execute("ALTER MODEL m RESTORE VERSION 5");
+                assertThatThrownBy(() -> client.rows("SELECT count(*) FROM m.history"))
+                        .hasMessageContaining("The losses of iterations 6 to 210 are lost");
+                assertThat(client.longValue("SELECT count(*) FROM m.history WHERE iteration NOT BETWEEN 6 AND 210"))
+                        .isEqualTo(5);
+
+                client.execute("TRAIN MODEL m TO VERSION 215 WITH (commit_every = 1)");
+                assertThat(client.column("SELECT version FROM m.versions")).doesNotContain(200L, 210L);
+                client.execute("DROP TABLE older");
+                Await.until(
+                        "a file from before the gap is collected",
+                        () -> !ofTheTable.stream().allMatch(Files::exists));
+                assertThat(pair.weft("backup", backup.toString()).orThrow().err())
+                        .contains("leaves out the losses of iterations 6 to 210");
 
                 putBack(mislaid);
-                assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(10);
+                assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(214);
+
+                assertThat(pair.weft("backup", backup.toString()).orThrow().err())
+                        .doesNotContain("leaves out");
+                client.execute("DROP MODEL m");
+                pair.weft("restore", backup.toString()).orThrow();
+                assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(214);
             }
         }
     }
@@ -319,10 +357,9 @@ final class LostDisksTest {
 
     /** Deletes every copy of the segment of history that has so many losses, and returns what they held. */
     private static Map<Path, byte[]> loseHistory(int losses) throws IOException {
-        // A segment has 20 bytes for each loss, and the fifth part of a file's name is its size.
         try (Stream<Path> paths = Files.list(cluster.node(0).dir().resolve("store"))) {
-            String segment = paths.map(path -> path.getFileName().toString())
-                    .filter(name -> name.matches("f(-\\w+){3}-" + Long.toString(losses * 20L, 36) + "-\\w+"))
+            String segment = paths.filter(path -> isSegmentOf(losses, path))
+                    .map(path -> path.getFileName().toString())
                     .findFirst()
                     .orElseThrow();
             Map<Path, byte[]> copies = new HashMap<>();
@@ -332,6 +369,11 @@ final class LostDisksTest {
             }
             return copies;
         }
+    }
+
+    /** A segment has 20 bytes for each loss, and the fifth part of a file's name is its size. */
+    private static boolean isSegmentOf(int losses, Path copy) {
+        return copy.getFileName().toString().matches("f(-\\w+){3}-" + Long.toString(losses * 20L, 36) + "-\\w+");
     }
 
     private static void awaitSafe(String model) {

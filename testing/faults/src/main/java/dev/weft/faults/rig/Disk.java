@@ -90,12 +90,18 @@ public final class Disk {
                 : OptionalLong.of(data().resolve("store").resolve(file).toFile().length());
     }
 
-    /** Flips one bit in each of some files under a folder of the node. Returns how many it hit. */
+    /**
+     * Flips one bit in each of some files under a folder of the node. Returns how many it hit. It may hit either copy of the
+     * node's identity but not both, since the node then waits for an operator.
+     */
     public int flipBits(String folder, int files, Random random) {
         List<Path> victims = new ArrayList<>();
         list(data().resolve(folder), victims);
-        victims.removeIf(file -> file.endsWith("identity.json"));
         Collections.shuffle(victims, random);
+        victims.removeAll(victims.stream()
+                .filter(file -> file.endsWith("identity.json") || file.endsWith("identity-spare.json"))
+                .skip(1)
+                .toList());
         return (int) victims.stream()
                 .filter(file -> flipBit(file, random))
                 .limit(files)

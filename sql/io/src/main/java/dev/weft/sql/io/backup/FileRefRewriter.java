@@ -37,7 +37,8 @@ public final class FileRefRewriter {
                 manifest.children().stream()
                         .map(child -> FileRef.parse(required(child.toString())))
                         .toList(),
-                within(manifest.payload()));
+                within(manifest.payload()),
+                manifest.excerpts());
     }
 
     /**

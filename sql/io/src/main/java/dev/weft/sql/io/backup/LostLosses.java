@@ -14,6 +14,7 @@ import dev.weft.training.version.Versions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A stretch of a model's history whose file is lost, and that a backup can do without. Every later version goes on naming
@@ -24,7 +25,7 @@ public record LostLosses(FileRef file, String model, long firstIteration, long l
         Map<FileRef, LostLosses> stretches = new HashMap<>();
         for (Model model : Models.all(snapshot)) {
             for (Version version : Versions.all(snapshot, model)) {
-                for (Segment segment : segmentsOf(version, store)) {
+                for (Segment segment : segmentsOf(version.manifest(), store)) {
                     stretches.putIfAbsent(
                             segment.file(),
                             new LostLosses(
@@ -38,10 +39,14 @@ public record LostLosses(FileRef file, String model, long firstIteration, long l
                 .toList();
     }
 
-    private static List<Segment> segmentsOf(Version version, Store store) {
+    /** The segments of a manifest's history, and of those manifests that fill its gaps. */
+    private static List<Segment> segmentsOf(FileRef manifest, Store store) {
         try {
-            return VersionManifest.read(store, version.manifest()).history().segments().stream()
+            return VersionManifest.read(store, manifest).history().segments().stream()
                     .filter(segment -> !segment.lost())
+                    .flatMap(segment -> segment.file().manifest()
+                            ? Stream.concat(Stream.of(segment), segmentsOf(segment.file(), store).stream())
+                            : Stream.of(segment))
                     .toList();
         } catch (ClusterException _) {
             // If the backup needs this version, fetching its manifest says what is wrong.

@@ -13,7 +13,13 @@ public enum WeftError implements ErrorCodeSupplier {
     /** The gateways stopped answering during a commit, or the statement was interrupted then. */
     OUTCOME_UNKNOWN,
     /** A node failed too late for the statement to be restarted unseen. Nothing was changed, and it can be sent again. */
-    NODE_FAILED;
+    NODE_FAILED,
+    /** No copy of a file can be read just now, or the statement's snapshot has expired. It can be sent again. */
+    FILE_UNAVAILABLE,
+    /** Every copy of a file is gone. Sending the statement again is of no use until a disk is back. */
+    FILE_LOST,
+    /** New files could not be stored, for want of machines or of room, or were given up. Nothing was changed. */
+    CANNOT_STORE_FILES;
 
     private static final int FIRST_CODE = 0x7E00_0000;
 

@@ -46,7 +46,7 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
                     results.getColumns(),
                     results.getData(),
                     results.getStats(),
-                    advised(results.getId(), results.getError()),
+                    StoreErrors.named(advised(results.getId(), results.getError())),
                     results.getWarnings(),
                     results.getUpdateType(),
                     results.getUpdateCount()));
