@@ -3,6 +3,7 @@ package dev.weft.store;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /**
  * Writes one new file, in bounded memory, from one thread at a time. Failures are {@link StoreException}s.
@@ -10,6 +11,14 @@ import java.nio.ByteBuffer;
  * <p>Closing a writer that has not finished throws its bytes away.
  */
 public abstract class FileWriter extends OutputStream {
+    private static final Duration SYNC_OVERHEAD_MAX = Duration.ofSeconds(10);
+    private static final long SLOWEST_DISK_BYTES_PER_SECOND = 10 << 20;
+
+    /** How long the slowest disk that still counts as working may take to sync a file of this size. */
+    public static Duration syncTimeMax(long bytes) {
+        return SYNC_OVERHEAD_MAX.plusSeconds(bytes / SLOWEST_DISK_BYTES_PER_SECOND);
+    }
+
     /** Writes the remaining bytes. Large direct buffers go to the disk without being copied first. */
     public abstract void write(ByteBuffer bytes);
 

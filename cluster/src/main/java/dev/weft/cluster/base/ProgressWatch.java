@@ -54,6 +54,11 @@ public final class ProgressWatch {
         };
     }
 
+    /** Returns what tells the caller's watch of progress, from any thread. It does nothing unless the caller is being watched. */
+    public static Runnable signOfProgress() {
+        return CURRENT.isBound() ? CURRENT.get()::moved : () -> {};
+    }
+
     /** Notes progress that the caller has seen for itself. */
     public void moved() {
         movedAtNanos = clock.nanos();

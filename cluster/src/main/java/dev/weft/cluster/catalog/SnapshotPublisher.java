@@ -3,6 +3,7 @@ package dev.weft.cluster.catalog;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import java.util.concurrent.Executor;
@@ -33,14 +34,18 @@ public final class SnapshotPublisher {
                 || !snapshot.prefixes().containsAll(latest.prefixes())) {
             return;
         }
-        latest = snapshot;
-        notifyAll();
-        if (!changePending.getAndSet(true)) {
-            listenerThread.execute(() -> {
-                changePending.set(false);
-                changes.tell(latest);
-            });
-        }
+        Indivisible.make(() -> {
+            latest = snapshot;
+            notifyAll();
+            if (!changePending.getAndSet(true)) {
+                listenerThread.execute(this::tellListeners);
+            }
+        });
+    }
+
+    private void tellListeners() {
+        changePending.set(false);
+        changes.tell(latest);
     }
 
     /** Waits for the latest snapshot to reach the revision, and tells whether it did so in time. */

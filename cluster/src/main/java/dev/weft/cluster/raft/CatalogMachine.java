@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.CatalogState;
@@ -139,7 +140,7 @@ final class CatalogMachine extends BaseStateMachine {
             return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
         } catch (OutOfMemoryError e) {
             stop("it ran out of memory in the midst of a change");
-            throw HalfChangedReplica.endTheNode(e);
+            throw Indivisible.cutShortBy(e);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
@@ -151,7 +152,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             try {
                 answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
             } catch (OutOfMemoryError e) {
-                throw HalfChangedReplica.endTheNode(e);
+                throw Indivisible.cutShortBy(e);
             }
             if (replica.whyStopped().isPresent()) {
                 throw new GatewayNotAnswering(replica.whyStopped().get());

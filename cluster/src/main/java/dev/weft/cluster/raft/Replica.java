@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.Lineage;
@@ -352,10 +353,10 @@ final class Replica implements AutoCloseable {
         try {
             reply = await(() -> submitOnce(id, request), deadline);
         } catch (OutOfMemoryError e) {
-            throw HalfChangedReplica.endTheNode(e);
+            throw Indivisible.cutShortBy(e);
         } catch (ClusterException e) {
             if (Throwables.getRootCause(e) instanceof OutOfMemoryError error) {
-                throw HalfChangedReplica.endTheNode(error);
+                throw Indivisible.cutShortBy(error);
             }
             if (e.getCause() instanceof TimeoutException && isLeader()) {
                 throw new StillWriting();

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
@@ -224,7 +225,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             return;
         }
         try {
-            open();
+            Indivisible.make(this::open);
         } catch (IOException | RuntimeException e) {
             report(e);
         }

@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import java.io.IOException;
@@ -42,7 +43,7 @@ final class CatalogMachineTest {
                 })
                 .join();
 
-        assertThat(uncaught).isCompletedWithValue(error);
+        assertThat(uncaught).isCompletedWithValue(Indivisible.LEFT_HALF_DONE);
         assertThat(machine.takeSnapshot()).isEqualTo(RaftLog.INVALID_LOG_INDEX);
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.base.Indivisible;
 import io.airlift.log.Logger;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -24,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
  * ends only if that does not help.
  *
  * <p>The JVM's own {@code ExitOnOutOfMemoryError} would also end it when a query asks for one huge array. That leaves
- * the heap as it was, and should fail only the query.
+ * the heap as it was, and should fail only the query, unless it cuts an {@link Indivisible} change short.
  */
 final class FullHeapExit {
     private static final Logger LOG = Logger.get(FullHeapExit.class);
@@ -47,6 +48,10 @@ final class FullHeapExit {
     private static final byte[] HEAP_IS_FULL = "weft: the node's heap is full, so it ends\n".getBytes(US_ASCII);
     private static final byte[] NO_THREAD =
             "weft: the node cannot start another thread, so it ends; check the machine's memory and its limits on processes\n"
+                    .getBytes(US_ASCII);
+
+    private static final byte[] HALF_DONE =
+            "weft: the node ran out of memory or threads while it changed its catalog or its files, so it ends\n"
                     .getBytes(US_ASCII);
 
     /** The same exit status as with the JVM's flag. */
@@ -97,6 +102,9 @@ final class FullHeapExit {
 
     /** What to say if a failure that nobody caught ends the process, or else null. It allocates nothing. */
     private static byte[] lastWords(Thread thread, Throwable failure) {
+        if (failure == Indivisible.LEFT_HALF_DONE) {
+            return HALF_DONE;
+        }
         if (!(failure instanceof OutOfMemoryError)) {
             return null;
         }

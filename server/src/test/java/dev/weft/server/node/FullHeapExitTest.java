@@ -3,6 +3,7 @@ package dev.weft.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.base.Indivisible;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedList;
@@ -79,6 +80,30 @@ final class FullHeapExitTest {
             FullHeapExit.endsTheProcess();
             Thread.ofPlatform().stackSize(1L << 60).start(() -> {});
         }
+    }
+
+    /** Asks for one huge array on a statement's thread, and swallows the error as the engine would. */
+    static final class Statement {
+        static void main(String[] arguments) {
+            FullHeapExit.endsTheProcess();
+            Thread.currentThread().setName("query-execution-1");
+            Indivisible.Change<RuntimeException> allocation = () -> System.out.println(new byte[1 << 30].length);
+            try {
+                if (arguments[0].equals("in an indivisible change")) {
+                    Indivisible.make(allocation);
+                } else {
+                    allocation.make();
+                }
+            } catch (OutOfMemoryError _) {
+                Runtime.getRuntime().halt(0);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in an indivisible change, 3", "elsewhere, 0"})
+    void anErrorThatIsCaughtEndsTheProcessOnlyIfItLeftAChangeHalfDone(String where, int status) throws Exception {
+        assertThat(statusOf(Statement.class, "Serial", where)).isEqualTo(status);
     }
 
     @ParameterizedTest

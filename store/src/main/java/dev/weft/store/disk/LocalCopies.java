@@ -1,6 +1,7 @@
 package dev.weft.store.disk;
 
 import dev.weft.cluster.base.DiskReserve;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -141,9 +142,11 @@ public final class LocalCopies {
 
     /** Deletes a copy without syncing. A copy that comes back after a power loss is simply collected again. */
     public synchronized void delete(FileRef file) {
-        present.remove(file);
-        damaged.remove(file);
-        deleteQuietly(file.toString());
+        Indivisible.make(() -> {
+            present.remove(file);
+            damaged.remove(file);
+            deleteQuietly(file.toString());
+        });
     }
 
     /** Whether the disk takes a tiny copy just now. */
@@ -170,17 +173,18 @@ public final class LocalCopies {
     }
 
     void install(String draft, FileRef file) throws IOException {
-        disk.rename(draft, file.toString());
-        try {
-            disk.syncNames();
-        } catch (IOException e) {
-            if (!present.contains(file) && !damaged.contains(file)) {
-                delete(file);
+        Indivisible.make(() -> {
+            disk.rename(draft, file.toString());
+            try {
+                disk.syncNames();
+            } catch (IOException e) {
+                if (!present.contains(file) && !damaged.contains(file)) {
+                    delete(file);
+                }
+                throw e;
             }
-            throw e;
-        }
-        present.add(file);
-        damaged.remove(file);
+            list(file);
+        });
     }
 
     void abandon(String draft, Disk.Output output) {
@@ -212,7 +216,11 @@ public final class LocalCopies {
 
     private synchronized void doubt(FileRef file, IOException failure) {
         if (present.remove(file)) {
-            damaged.add(file);
+            try {
+                damaged.add(file);
+            } catch (OutOfMemoryError e) {
+                throw Indivisible.cutShortBy(e);
+            }
             losses.incrementAndGet();
             log.warn(
                     "The copy of file %s %s",
@@ -224,9 +232,13 @@ public final class LocalCopies {
         if (look(file, 0, ByteBuffer.allocate(0)) != Finding.READ) {
             return false;
         }
+        Indivisible.make(() -> list(file));
+        return true;
+    }
+
+    private void list(FileRef file) {
         present.add(file);
         damaged.remove(file);
-        return true;
     }
 
     private void deleteQuietly(String name) {

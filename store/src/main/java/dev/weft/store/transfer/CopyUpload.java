@@ -4,10 +4,12 @@ import static dev.weft.store.transfer.FileCalls.PIECE_BYTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
+import dev.weft.store.FileWriter;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.store.disk.DraftCopy;
@@ -27,8 +29,6 @@ import java.util.concurrent.TimeoutException;
 /** Sends a sealed draft to one other node, piece by piece. */
 final class CopyUpload {
     private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
-    private static final long SLOWEST_DISK_BYTES_PER_SECOND = 10 << 20;
     private static final long LIVENESS_CHECK_MILLIS = 250;
 
     /**
@@ -39,6 +39,7 @@ final class CopyUpload {
 
     private final ClusterNode cluster;
     private final Member peer;
+    private final Runnable moved = ProgressWatch.signOfProgress();
     private final FutureTask<Receipt> sending;
 
     /** @param first the piece at position 0 */
@@ -92,10 +93,13 @@ final class CopyUpload {
             position += length;
             Duration timeout = position < file.size()
                     ? PIECE_TIMEOUT
-                    : SYNC_TIMEOUT.plusSeconds(file.size() / SLOWEST_DISK_BYTES_PER_SECOND);
+                    : FileWriter.syncTimeMax(file.size());
             receipt = cluster.rpc()
                     .exchange(peer, FileCalls.APPEND, new RpcMessage<>(piece, buffer.flip()), timeout)
                     .value();
+            if (receipt.verdict() == Verdict.TAKEN) {
+                moved.run();
+            }
         } while (receipt.verdict() == Verdict.TAKEN && position < file.size());
         // The buffer is not reused after an exception, when a call that timed out may still be reading it.
         if (buffer.isDirect()) {

@@ -1,5 +1,6 @@
 package dev.weft.store.transfer;
 
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -18,6 +19,7 @@ public final class ReplicatingWriter extends FileWriter {
     private final FileId id;
     private final CopyPlacement placement;
     private final boolean manifest;
+    private final Runnable moved = ProgressWatch.signOfProgress();
 
     public ReplicatingWriter(
             Replicator replicator, DraftCopy draftCopy, FileId id, CopyPlacement placement, boolean manifest) {
@@ -31,11 +33,13 @@ public final class ReplicatingWriter extends FileWriter {
     @Override
     public void write(ByteBuffer bytes) {
         draftCopy.write(bytes);
+        moved.run();
     }
 
     @Override
     public void write(MemorySegment bytes) {
         draftCopy.write(bytes);
+        moved.run();
     }
 
     @Override

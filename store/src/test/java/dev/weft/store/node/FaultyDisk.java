@@ -4,11 +4,12 @@ import dev.weft.store.disk.Disk;
 import java.io.IOException;
 import java.util.List;
 
-/** A real disk that can be told to be full, or to fail its reads or its writes. */
+/** A real disk that can be told to be full, to fail its reads or its writes, or to run out of memory just after a rename. */
 final class FaultyDisk implements Disk {
     volatile boolean full;
     volatile boolean failsReads;
     volatile boolean failsWrites;
+    volatile boolean runsOutOfMemory;
 
     private final Disk real;
 
@@ -31,6 +32,9 @@ final class FaultyDisk implements Disk {
     @Override
     public void rename(String from, String to) throws IOException {
         real.rename(from, to);
+        if (runsOutOfMemory) {
+            throw new OutOfMemoryError("Java heap space");
+        }
     }
 
     @Override

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -114,6 +117,39 @@ final class StoreNodeTest {
         assertThat(messages).hasValueGreaterThan(2);
         assertThat(stored.machines()).hasSize(2).doesNotContain("machine-1");
         assertThat(store(3).readAll(stored.ref())).isEqualTo(bytes);
+    }
+
+    /** The copy would be on the disk but on no list, and the handler of the call would only tell its caller. */
+    @Test
+    void aPeerThatRunsOutOfMemoryWhileItInstallsACopyEnds() throws IOException, InterruptedException {
+        start(2);
+        Lease lease = store(0).openLease("test").lease();
+        nodes.get(1).disk().runsOutOfMemory = true;
+        var uncaught = new CompletableFuture<Throwable>();
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, failure) -> uncaught.complete(failure))
+                .start(() -> assertThatThrownBy(
+                                () -> store(0).write(lease, CopyPlacement.modelVersion(), ByteBuffer.allocate(1)))
+                        .isInstanceOf(StoreException.class))
+                .join();
+        assertThat(uncaught).isCompletedWithValue(Indivisible.LEFT_HALF_DONE);
+    }
+
+    @Test
+    void eachPieceThatAPeerTakesIsASignOfProgress() throws IOException {
+        start(2);
+        Lease lease = store(0).openLease("test").lease();
+        var watch = new ProgressWatch(clock);
+        List<Duration> standstills = new ArrayList<>();
+        cluster.network().deliverIf((_, to) -> {
+            if (to.equals(id(1))) {
+                standstills.add(watch.look().duration());
+                clock.sleep(Duration.ofHours(1));
+            }
+            return true;
+        });
+        watch.during(() -> store(0).write(lease, CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes)));
+        assertThat(standstills).hasSizeGreaterThan(2).allMatch(standstill -> standstill.toHours() == 0);
     }
 
     @Test

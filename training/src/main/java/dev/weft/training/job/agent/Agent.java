@@ -72,7 +72,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
         run = started;
         reporting = Thread.ofVirtual().name("reporter-" + assignment.run()).start(() -> {
             try {
-                reporter.reportWhileWanted(started::profile, started::exertion);
+                reporter.reportWhileWanted(started::profile, started::exertion, saver::standstillMillis);
                 unwanted.run();
             } catch (InterruptedException _) {
                 // The run is closed.

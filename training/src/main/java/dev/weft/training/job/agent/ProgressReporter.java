@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -82,13 +83,13 @@ final class ProgressReporter {
     }
 
     /** Sends reports until the driver says that the run is over, or has not been heard from for too long. */
-    void reportWhileWanted(Supplier<RunProfile> profiles, Supplier<WorkCounters> exertions)
+    void reportWhileWanted(Supplier<RunProfile> profiles, Supplier<WorkCounters> exertions, Supplier<OptionalLong> saveStandstills)
             throws InterruptedException {
         Deadline orphaned = after(ORPHANED_AFTER);
         Deadline profileDue = after(PROFILE_GAP);
         while (!orphaned.passed()) {
             awaitDue();
-            ProgressReport report = compose(profiles, profileDue.passed(), exertions.get());
+            ProgressReport report = compose(profiles, profileDue.passed(), exertions.get(), saveStandstills.get());
             if (report.profile().isPresent()) {
                 profileDue = after(PROFILE_GAP);
             }
@@ -115,13 +116,13 @@ final class ProgressReporter {
      * Composes the next report. A saved version may be the job's last, so a report of one always carries the profile.
      */
     private synchronized ProgressReport compose(
-            Supplier<RunProfile> profiles, boolean profileDue, WorkCounters workCounters) {
+            Supplier<RunProfile> profiles, boolean profileDue, WorkCounters workCounters, OptionalLong saveStandstill) {
         due = after(HEARTBEAT);
         earliest = after(GATHERING);
         Optional<RunProfile> profile =
                 profileDue && finished > profiled || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
         return new ProgressReport(
-                assignment.run(), cluster.self().id(), finished, losses, saved, failure, profile, workCounters);
+                assignment.run(), cluster.self().id(), finished, losses, saved, saveStandstill, failure, profile, workCounters);
     }
 
     private synchronized void acknowledge(ProgressReport report) {

@@ -2,6 +2,7 @@ package dev.weft.training.job.agent;
 
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.ScratchException;
 import dev.weft.language.KeyedTable;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +45,9 @@ final class VersionSaver implements AutoCloseable {
     private final MemorySegment stage;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final Map<KeyedTable, ShardWriter> shardWriters = new ConcurrentHashMap<>();
+    private final ProgressWatch progress;
     private final Thread thread;
+    private volatile boolean writing;
     private boolean closed;
 
     VersionSaver(Store store, Clock clock, BlockShape block, ProgressReporter reporter) {
@@ -52,6 +56,7 @@ final class VersionSaver implements AutoCloseable {
         this.block = block;
         this.reporter = reporter;
         this.stage = PartWriter.newStage(block);
+        this.progress = new ProgressWatch(clock);
         // A virtual thread would keep a small node's only carrier thread, and with it the heartbeats, for seconds.
         this.thread = Thread.ofPlatform().daemon().name("train-save").unstarted(this::saveUntilClosed);
         thread.start();
@@ -72,6 +77,11 @@ final class VersionSaver implements AutoCloseable {
         return shardWriters.computeIfAbsent(table, _ -> new ShardWriter(store, table, buckets));
     }
 
+    /** For how long the version that is being written has not moved, which is empty if none is. */
+    OptionalLong standstillMillis() {
+        return writing ? OptionalLong.of(progress.look().duration().toMillis()) : OptionalLong.empty();
+    }
+
     private synchronized Task next() throws InterruptedException {
         while (tasks.isEmpty()) {
             wait();
@@ -84,9 +94,12 @@ final class VersionSaver implements AutoCloseable {
             while (true) {
                 Task task = next();
                 long start = clock.nanos();
-                Optional<VersionPart> part = write(task);
+                progress.moved();
+                writing = true;
+                Optional<VersionPart> part = progress.during(() -> write(task));
                 reporter.saved(
                         new ProgressReport.Saved(task.version.number(), part, (clock.nanos() - start) / 1_000_000));
+                writing = false;
             }
         } catch (PartWriter.NotFiniteException e) {
             reporter.failed(NodeFailure.of(Kind.DIVERGED, e.getMessage()));
@@ -133,6 +146,7 @@ final class VersionSaver implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        writing = false;
         tasks.forEach(task -> task.version.close());
         tasks.clear();
         thread.interrupt();

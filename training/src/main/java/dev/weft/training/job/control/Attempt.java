@@ -1,5 +1,6 @@
 package dev.weft.training.job.control;
 
+import dev.weft.store.FileWriter;
 import dev.weft.training.input.Spool;
 import dev.weft.training.job.protocol.Grant;
 import dev.weft.training.job.protocol.NodeFailure;
@@ -105,6 +106,9 @@ final class Attempt {
 
     private boolean writingLosses;
     private long progressAt;
+    /** When a node last said that it was at work on a save. */
+    private long savingAt = Long.MIN_VALUE;
+
     private long forgivenAt = Long.MIN_VALUE;
 
     /** @param failuresBefore how many attempts in a row have broken down since the last commit */
@@ -154,16 +158,21 @@ final class Attempt {
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
             case DriverEvent.LossesWritten _ -> writingLosses = false;
             case DriverEvent.Committed(var _, var version) -> {
-                long saving = saved.remove(version).values().stream()
-                        .mapToLong(Saved::millis)
-                        .max()
-                        .orElse(0);
-                grantPolicy.committed(version, saving + now - committingSince.orElseThrow(), now);
+                grantPolicy.committed(version, savingMillis(version) + now - committingSince.orElseThrow(), now);
+                saved.remove(version);
                 committingSince = OptionalLong.empty();
                 progressAt = now;
                 commands.add(new DriverCommand.ReleaseSpools(version + 1));
             }
         }
+    }
+
+    /** The longest that a node has taken to save its share of a version, among those that are done. */
+    private long savingMillis(long version) {
+        return saved.getOrDefault(version, new TreeMap<>()).values().stream()
+                .mapToLong(Saved::millis)
+                .max()
+                .orElse(0);
     }
 
     private void hear(ProgressReport report, long now) {
@@ -184,6 +193,7 @@ final class Attempt {
                 progressAt = now;
             }
         }
+        report.saveStandstillMillis().ifPresent(standstill -> hearOfSave(node, standstill, now));
         if (report.finished() > node.finished) {
             node.finished = report.finished();
             progressAt = now;
@@ -196,6 +206,19 @@ final class Attempt {
             spoolPrefetch.consumed(grantPolicy.finished());
         }
         report.failure().ifPresent(reported -> hearOfFailure(node, reported, now));
+    }
+
+    /** Iterations go on while a version is saved, so their progress says nothing about the save's. */
+    private void hearOfSave(Node node, long standstillMillis, long now) {
+        savingAt = now;
+        progressAt = Math.max(progressAt, now - standstillMillis);
+        if (standstillMillis > Math.max(patience * PATIENCE_MILLIS, syncMillisMax())) {
+            lose(node, "makes no progress in saving a version", now);
+        }
+    }
+
+    private long syncMillisMax() {
+        return FileWriter.syncTimeMax(openedAttempt.bytesPerNode()).toMillis();
     }
 
     /** A node that stands still answers no call either, but is silent too, and gets its grace from {@link #watch}. */
@@ -236,8 +259,7 @@ final class Attempt {
         }
         if (!isWaitingForSpool()
                 && !isValidating()
-                && now - Math.max(progressAt, forgivenAt)
-                        > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
+                && hasStoodStillFor(patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis()), now)) {
             fail(NodeFailure.of(Kind.CLUSTER, waitingFor(now)), now);
         }
     }
@@ -419,18 +441,30 @@ final class Attempt {
 
     /**
      * Whether the nodes have made no progress for so long that a job which must end should not wait for them. The longer
-     * their work takes, and the more of it is unsaved, the longer they get.
+     * their work takes, and the more of it is unsaved, the longer they get. A commit needs the same disks as its save.
      */
     boolean isStuck(long patienceMillis, long now) {
-        long usual = 3 * Math.max(iterationMillis(), grantPolicy.commitCost());
+        long commitCost = Math.max(grantPolicy.commitCost(), savingMillis(nextToCommit().orElse(0)));
+        long usual = 3 * Math.max(iterationMillis(), commitCost);
         long atStake = (progressAt - grantPolicy.committedAt()) / UNSAVED_PER_GRACE;
         return !isWaitingForSpool()
-                && now - Math.max(progressAt, forgivenAt) > Math.max(patienceMillis, Math.max(usual, atStake));
+                && hasStoodStillFor(Math.max(patienceMillis, Math.max(usual, atStake)), now);
     }
 
-    /** Whether the nodes have been granted an iteration of the job's own that trains. */
-    boolean hasBegunToTrain() {
-        return !isRestoring() && grantPolicy.granted() > Math.max(0, openedAttempt.from());
+    /**
+     * A sync shows no progress, however well it goes. So while a node says that it is at work on a save, the attempt also
+     * gets the time that the store allows the slowest disk.
+     */
+    private boolean hasStoodStillFor(long millis, long now) {
+        long syncMillis = savingAt > now - REPORT_GAP_MILLIS_MAX
+                ? syncMillisMax()
+                : 0;
+        return now - Math.max(progressAt, forgivenAt) > Math.max(millis, syncMillis);
+    }
+
+    /** Whether the nodes have finished an iteration of the job's own that trains. */
+    boolean hasTrained() {
+        return !isRestoring() && grantPolicy.finished() > Math.max(0, openedAttempt.from());
     }
 
     boolean cannotSample() {

@@ -211,7 +211,7 @@ public final class JobStateMachine {
             attempt.endForNow();
         }
         attempt.act(now, commands);
-        hasTrained |= attempt.hasBegunToTrain();
+        hasTrained |= attempt.hasTrained();
         if (attempt.hasProgressed()) {
             setback = Optional.empty();
             failuresInARow = 0;

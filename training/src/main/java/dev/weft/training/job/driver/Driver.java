@@ -131,8 +131,15 @@ final class Driver implements AutoCloseable {
     }
 
     synchronized void handle(DriverEvent event) {
-        if (!closed) {
+        if (closed) {
+            return;
+        }
+        try {
             jobStateMachine.handle(event, now()).forEach(this::carryOut);
+        } catch (RuntimeException | Error e) {
+            // The state machine may be half way through the event, so a new driver must start from the catalog.
+            close();
+            throw e;
         }
     }
 
@@ -235,15 +242,8 @@ final class Driver implements AutoCloseable {
     }
 
     private synchronized void answer(Errands group, DriverEvent event) {
-        if (group.isCancelled()) {
-            return;
-        }
-        try {
+        if (!group.isCancelled()) {
             handle(event);
-        } catch (RuntimeException | Error e) {
-            // The state machine may be half way through the event, so a new driver must start from the catalog.
-            close();
-            throw e;
         }
     }
 

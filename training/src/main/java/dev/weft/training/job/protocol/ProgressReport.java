@@ -6,11 +6,13 @@ import dev.weft.training.version.IterationLoss;
 import dev.weft.training.version.VersionPart;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A node's progress, as it reports it to the driver. It repeats whatever the driver has not acknowledged.
  *
  * @param finished the last iteration of which this node has done its share
+ * @param saveStandstillMillis for how long the save that is under way has not moved, which is empty if none is
  */
 public record ProgressReport(
         RunId run,
@@ -18,6 +20,7 @@ public record ProgressReport(
         long finished,
         List<IterationLoss> losses,
         List<Saved> saved,
+        OptionalLong saveStandstillMillis,
         Optional<NodeFailure> failure,
         Optional<RunProfile> profile,
         WorkCounters exertion) {

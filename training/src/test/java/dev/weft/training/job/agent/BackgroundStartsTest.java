@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class BackgroundStartsTest {
@@ -18,8 +19,7 @@ final class BackgroundStartsTest {
         List<Thread> threads = new CopyOnWriteArrayList<>();
         Callable<Boolean> start = () -> {
             threads.add(Thread.currentThread());
-            bound.await();
-            return true;
+            return bound.await(1, TimeUnit.MINUTES);
         };
         RunId run = new RunId(1, 1);
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class ProgressReporterTest {
                 try {
                     reporter.reportWhileWanted(
                             () -> new RunProfile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, RunProfile.Spills.NONE, 0),
-                            () -> WorkCounters.NONE);
+                            () -> WorkCounters.NONE, OptionalLong::empty);
                 } catch (InterruptedException _) {
                     // The test is over.
                 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,11 +33,16 @@ final class JobEndingTest {
         }),
         FAILING_TO_SAMPLE(world ->
                 world.failure = command -> setbackOf(command).filter(_ -> command instanceof DriverCommand.Sample)),
+        WAITING_FOR_THE_NODES_TO_START(world -> {
+            world.runUntil(() -> world.attempt > 0);
+            world.iterationMillis = FOR_EVER;
+        }),
         COMPUTING(_ -> {}),
         WAITING_FOR_A_NODE(world -> {
             world.runUntil(() -> world.iteration > 5);
             world.iterationMillis = FOR_EVER;
         }),
+        SAVING(world -> world.saveMillis = FOR_EVER),
         COMMITTING(world -> world.commitMillis = FOR_EVER),
         SCANNING_FOR_HELD_OUT_ROWS(world -> {
             world.runUntil(() -> world.iteration > 5);
@@ -51,23 +58,43 @@ final class JobEndingTest {
             this.setUp = setUp;
         }
 
+        /** Whether the nodes have gone on while a version is not committed, so that all their work is unsaved. */
+        boolean leavesWorkUnsaved() {
+            return this == SAVING || this == COMMITTING;
+        }
+
+        /** Ends the state with a failure of what it waits for, if it waits for anything. */
+        Optional<DriverEvent> setbackIn(World world) {
+            return switch (this) {
+                case BACKING_OFF, FAILING_TO_SAMPLE -> Optional.empty();
+                case OPENING -> Optional.of(new DriverEvent.NotOpened("a bug"));
+                case WAITING_FOR_THE_FIRST_SPOOL, WAITING_FOR_THE_NEXT_SPOOL ->
+                    Optional.of(new DriverEvent.NotFed(world.attempt, "a bug"));
+                case WAITING_FOR_THE_NODES_TO_START, WAITING_FOR_A_NODE, COMPUTING, COMPUTING_A_LOST_VERSION, SAVING ->
+                    Optional.of(new DriverEvent.NodeDroppedOut(world.attempt, "n0", "a bug"));
+                case COMMITTING, SCANNING_FOR_HELD_OUT_ROWS ->
+                    Optional.of(new DriverEvent.NotCommitted(world.attempt, "a bug"));
+            };
+        }
+
         World reached(long deadline) {
             long checkEvery = this == SCANNING_FOR_HELD_OUT_ROWS ? CHECK_EVERY : NONE;
             World world = new World(3, new JobGoal(NONE, deadline, SELDOM, checkEvery));
             setUp.accept(world);
             world.runUntil(() -> world.now >= SETTLED_MILLIS);
             assertThat(world.end).isEmpty();
+            assertThat(world.attempt).isEqualTo(this == BACKING_OFF || this == OPENING ? 0 : 1);
             return world;
         }
     }
 
-    /** A commit that hangs is waited for a little, since the nodes have gone on and all their work is unsaved. */
+    /** A save or a commit that hangs is waited for a little. */
     @ParameterizedTest
     @EnumSource
     void aStopEndsAJobWithinSeconds(State state) {
         World world = state.reached(NONE);
         world.tell(new DriverEvent.StopRequested());
-        world.runFor(state == State.COMMITTING ? 8_000 : 2_000);
+        world.runFor(switch (state) { case SAVING -> 12_000; case COMMITTING -> 8_000; default -> 2_000; });
         assertThat(world.end).contains(new DriverCommand.End(Optional.empty()));
         assertThat(world.unjudged).isEqualTo(state == State.SCANNING_FOR_HELD_OUT_ROWS);
     }
@@ -78,7 +105,7 @@ final class JobEndingTest {
     void theEndOfItsIntervalEndsAJobWithinSeconds(State state) {
         World world = state.reached(SETTLED_MILLIS + 3_000);
         boolean hasTrained = world.iteration > 0 && world.restoring.isEmpty();
-        world.runFor(3_000 + (hasTrained && state != State.COMMITTING ? 2_000 : 21_000));
+        world.runFor(3_000 + (hasTrained && !state.leavesWorkUnsaved() ? 2_000 : 21_000));
         assertThat(world.end).contains(new DriverCommand.End(Optional.empty()));
     }
 
@@ -88,6 +115,24 @@ final class JobEndingTest {
         World world = state.reached(NONE);
         world.tell(new DriverEvent.FailedForGood("the source is lost"));
         assertThat(world.end).contains(new DriverCommand.End(Optional.of("the source is lost")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFailureThatRecursFailsAJobTheFifthTime(State state) {
+        World world = state.reached(NONE);
+        var failures = new AtomicInteger();
+        Function<DriverEvent, DriverEvent> suspect = setback -> {
+            failures.incrementAndGet();
+            return new DriverEvent.Suspect(setback, "a bug");
+        };
+        world.failure = command -> setbackOf(command)
+                .filter(_ -> !(command instanceof DriverCommand.End))
+                .map(suspect);
+        state.setbackIn(world).map(suspect).ifPresent(world::tell);
+        world.runFor(20_000);
+        assertThat(world.end).contains(new DriverCommand.End(Optional.of("a bug")));
+        assertThat(failures).hasValue(5);
     }
 
     @ParameterizedTest
@@ -130,6 +175,64 @@ final class JobEndingTest {
         world.runFor(5_000);
         assertThat(world.end).contains(new DriverCommand.End(Optional.empty()));
         assertThat(world.unjudged).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5", "false, 600"})
+    void aJudgingThatWaitsOutAFaultIsGivenUpByAJobThatMustEnd(boolean stopped, long seconds) {
+        World world = new World(2, new JobGoal(10, stopped ? NONE : 1_000, 0));
+        world.failure = failing(DriverCommand.End.class, setback -> setback);
+        world.runFor(1_000);
+        if (stopped) {
+            world.tell(new DriverEvent.StopRequested());
+        }
+        world.runToTheEnd();
+        assertThat(world.unjudged).isTrue();
+        assertThat(world.now / 1_000).isEqualTo(seconds);
+    }
+
+    /** The first version was saved at once, so each of these saves takes far longer than expected. */
+    @ParameterizedTest
+    @CsvSource({
+        "a save that moves for minutes, 0, 200000, 200000, 20",
+        "the sync of a small file, 0, 9000, 0, 20",
+        "the sync of a gigabyte, 1000, 100000, 1000, 20",
+        "a commit on the disks of a slow save, 0, 4000, 4000, 10000"
+    })
+    void aStopWaitsForASlowSaveAndLosesNothing(
+            String slowPart, long megabytes, long saveMillis, long movesMillis, long commitMillis) {
+        World world = new World(3, new JobGoal(NONE, NONE, SELDOM));
+        world.bytesPerNode = megabytes << 20;
+        world.runFor(1_000);
+        world.saveMillis = saveMillis;
+        world.saveMovesMillis = movesMillis;
+        world.commitMillis = commitMillis;
+        world.tell(new DriverEvent.StopRequested());
+        world.runToTheEnd();
+        assertThat(world.committed()).as(slowPart).isPositive().isEqualTo(world.iteration);
+    }
+
+    @Test
+    void aSaveThatStandsStillEndsTheAttemptAndIsNamedThoughTheIterationsGoOn() {
+        World world = new World(1, new JobGoal(NONE, NONE, SELDOM));
+        world.saveMillis = FOR_EVER;
+        world.runFor(59_000);
+        assertThat(world.attempt).isEqualTo(1);
+        world.saveMillis = 0;
+        world.openMillis = 5_000;
+        world.runFor(3_000);
+        assertThat(world.status().stalledBecause()).contains("Recovering: node 0 makes no progress in saving a version");
+    }
+
+    @Test
+    void aShortIntervalTrainsAlsoIfTheNodesTakeNearlyTwentySecondsToStart() {
+        World world = new World(3, new JobGoal(NONE, 1_000, 0));
+        world.runUntil(() -> world.attempt > 0);
+        world.iterationMillis = 19_000;
+        world.runFor(1_000);
+        world.iterationMillis = 10;
+        world.runToTheEnd();
+        assertThat(world.committed()).isPositive();
     }
 
     @Test

@@ -44,6 +44,10 @@ final class World {
     long scanMillis = 50;
     long commitMillis = 20;
     long openMillis = 5;
+    /** How long the nodes take to save a version, and for how much of that time its bytes move. */
+    long saveMillis;
+
+    long saveMovesMillis;
     Optional<DriverEvent.Watched> watched = Optional.empty();
     long spoolIterations = 100_000;
     /** The lost version that attempts compute again. */
@@ -70,6 +74,7 @@ final class World {
     private Grant grant;
     private boolean computing;
     private long idleSince;
+    private OptionalLong savingSince = OptionalLong.empty();
 
     World(int nodes, JobGoal goal) {
         this(nodes, new JobStateMachine(goal, false));
@@ -140,7 +145,8 @@ final class World {
             return;
         }
         switch (command) {
-            case DriverCommand.Open open -> after(openMillis, () -> open(open));
+            // The first opening is asked for before a test can say how long it takes.
+            case DriverCommand.Open open -> after(0, () -> after(openMillis, () -> open(open)));
             case DriverCommand.SendGrant sendGrant -> inAttempt(1, () -> permit(sendGrant.grant()));
             case DriverCommand.Sample sample ->
                 after(
@@ -184,6 +190,7 @@ final class World {
         iteration = committed();
         grant = new Grant(iteration, List.of(), List.of());
         computing = false;
+        savingSince = OptionalLong.empty();
         idleSince = now;
         tell(new DriverEvent.Opened(
                 new OpenedAttempt(++attempt, committed(), restoring, crew, bytesPerNode, iterationMillis, 0, true)));
@@ -211,7 +218,10 @@ final class World {
             computing = false;
             idleSince = now;
             List<IterationLoss> losses = iteration == 0 ? List.of() : List.of(new IterationLoss(iteration, 1, 0));
-            List<ProgressReport.Saved> saved = grant.keep().contains(iteration)
+            if (grant.keep().contains(iteration) && saveMillis > 0) {
+                saveSlowly(iteration);
+            }
+            List<ProgressReport.Saved> saved = grant.keep().contains(iteration) && saveMillis == 0
                     ? List.of(new ProgressReport.Saved(iteration, Optional.empty(), 0))
                     : List.of();
             for (NodeProcessId node : crew.stream().filter(this::isWell).toList()) {
@@ -222,6 +232,17 @@ final class World {
                 after(2, () -> tell(report));
             }
             compute();
+        });
+    }
+
+    private void saveSlowly(long version) {
+        savingSince = OptionalLong.of(now);
+        var share = new ProgressReport.Saved(version, Optional.empty(), saveMillis);
+        inAttempt(saveMillis, () -> {
+            savingSince = OptionalLong.empty();
+            crew.stream()
+                    .filter(this::isWell)
+                    .forEach(node -> tell(report(node, List.of(), List.of(share), Optional.empty())));
         });
     }
 
@@ -259,6 +280,7 @@ final class World {
                 finished,
                 losses,
                 saved,
+                savingSince.stream().map(since -> Math.max(0, now - since - saveMovesMillis)).findFirst(),
                 failure,
                 Optional.empty(),
                 WorkCounters.NONE));
