@@ -45,6 +45,9 @@ public final class HeapGuard {
     /** Stopping a query that holds less than this would not help. */
     private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
 
+    /** While other queries hold less than this together, they are not why one of the system's own lacks memory. */
+    private static final long CROWDING_BYTES = Heap.BYTES / 10;
+
     private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
     private static final long CLEARING_SECONDS_MAX = 2;
     private static final long RECHECK_MILLIS = 20;
@@ -174,8 +177,8 @@ public final class HeapGuard {
                 succinctBytes(pool.getReservedBytes() + pool.getReservedRevocableBytes()),
                 hungriest.query(),
                 succinctBytes(hungriest.bytes()));
-        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2
-                ? blame(hungriest.splits().getFirst().task())
+        TrinoException reason = hungriest.bytes() > Heap.BYTES / (hungriest.ofClient() ? 2 : 4)
+                ? blame(hungriest.splits().getFirst())
                 : crowdedOut();
         hungriest.splits().forEach(split -> split.stop(reason));
         lastStopNanos = System.nanoTime();
@@ -207,11 +210,7 @@ public final class HeapGuard {
 
     /** Finds the query that holds the most memory. The system's own queries, which feed training, are chosen last. */
     private Optional<Suspect> hungriest() {
-        MemoryPoolInfo info = pool.getInfo();
-        Map<QueryId, Long> counted = Stream.of(
-                        info.getTaskMemoryReservations(), info.getTaskMemoryRevocableReservations())
-                .flatMap(holdings -> holdings.entrySet().stream())
-                .collect(toMap(holding -> TaskId.valueOf(holding.getKey()).queryId(), Map.Entry::getValue, Long::sum));
+        Map<QueryId, Long> counted = countedBytes();
         return splits.stream()
                 .filter(split -> !split.isStopped())
                 .collect(groupingBy(split -> split.task().queryId()))
@@ -226,6 +225,26 @@ public final class HeapGuard {
                                         .sum()))
                 .filter(suspect -> suspect.bytes() > NEGLIGIBLE_BYTES)
                 .max(Comparator.comparing(Suspect::ofClient).thenComparingLong(Suspect::bytes));
+    }
+
+    private Map<QueryId, Long> countedBytes() {
+        MemoryPoolInfo info = pool.getInfo();
+        return Stream.of(info.getTaskMemoryReservations(), info.getTaskMemoryRevocableReservations())
+                .flatMap(holdings -> holdings.entrySet().stream())
+                .collect(toMap(holding -> TaskId.valueOf(holding.getKey()).queryId(), Map.Entry::getValue, Long::sum));
+    }
+
+    /** The most that all other queries hold here, those that have been stopped included. */
+    private long bytesBeside(QueryId query) {
+        long counted = countedBytes().entrySet().stream()
+                .filter(holding -> !holding.getKey().equals(query))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        return counted
+                + splits.stream()
+                        .filter(split -> !split.task().queryId().equals(query))
+                        .mapToLong(SplitAllocation::bytes)
+                        .sum();
     }
 
     /** Fails the stopped query's tasks directly, since splits that are blocked would never come to a check. */
@@ -248,15 +267,22 @@ public final class HeapGuard {
     /** The error for the caller's query, which has asked for more memory than is free. */
     TrinoException refusal() {
         return SplitAllocation.CURRENT.isBound()
-                ? blame(SplitAllocation.CURRENT.get().task())
+                ? blame(SplitAllocation.CURRENT.get())
                 : tooLarge();
     }
 
     /**
      * What a query has allocated includes its garbage, and what is free depends on the others. So while other clients'
      * queries run here, it is restarted once, and only called too large if the same happens again.
+     *
+     * <p>The system's own queries are never restarted, and a job repeats one that was crowded out for ever. So there it
+     * matters what the others hold, not that they run: the {@code TRAIN} that waits for the job is one of them.
      */
-    private TrinoException blame(TaskId task) {
+    private TrinoException blame(SplitAllocation culprit) {
+        TaskId task = culprit.task();
+        if (!culprit.ofClient()) {
+            return bytesBeside(task.queryId()) < CROWDING_BYTES ? tooLarge() : crowdedOut();
+        }
         boolean alone = splits.stream()
                 .noneMatch(split -> split.ofClient() && !split.task().queryId().equals(task.queryId()));
         return alone || task.attemptId() > 0 ? tooLarge() : crowdedOut();
