@@ -52,9 +52,7 @@ still starting after the three minutes that it allows; its limit is unchanged.
 
 Each of these was seen once or only read, and is the next thing to reproduce.
 
-- A job whose source's scan hit the memory limit every time stayed `stalled` through more than ten tries. Some tries ended with "A node reached its memory limit", which counts as a fault that may pass.
 - After a gateway was paused and `SETTLE WRITES` was sent, other inserts into the same table through that gateway were slow. A fenced write seems to [hold its table's turn](bugs/write-committed-after-the-look.md) while it waits for its client.
 - A gateway that dies between publishing and withdrawing an attached table's first version can leave [a table that was never confirmed](bugs/drop-deleted-the-files-of-a-new-table.md), and that gives errors.
-- A stopped job gives up a last save that takes over three times its estimate, and with it the unsaved iterations.
 - A job's own check of its held-out rows can be refused memory that the job itself holds, if the pass needs over 32 MB.
 - A user who has a dropped user's name can kill that user's still running query, if she guesses its id.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 248, 229 are fixed and 19 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 253, 234 are fixed and 19 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -255,11 +255,16 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A worker of one core answered no call while it bound a job's program, so the sample was drawn on few nodes](small-nodes-went-deaf-while-binding.md) | H1 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
+| HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
+| PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
+| PROMISE | [A node went on after it had run out of memory in the midst of a change to its files, or of a job's event](node-went-on-with-a-half-done-change.md) |  | fixed |
 | PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |
 | PROMISE | [`dedicated = true` in the shared `node.conf` took over half of every worker's training memory](shared-settings-halved-workers-memory.md) | H6 | fixed |
+| PROMISE | [A job with a short interval gave up on slow nodes after 15 s, though its first iteration is promised 20 s more](short-interval-ended-before-its-first-iteration.md) |  | fixed |
+| PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
 
 ## Limits
 

@@ -91,9 +91,7 @@ final class CopyUpload {
             draftCopy.read(file, position, buffer.clear().limit(length));
             var piece = new Piece(file, first.attempt(), first.groupRevision(), position);
             position += length;
-            Duration timeout = position < file.size()
-                    ? PIECE_TIMEOUT
-                    : FileWriter.syncTimeMax(file.size());
+            Duration timeout = position < file.size() ? PIECE_TIMEOUT : FileWriter.syncTimeMax(file.size());
             receipt = cluster.rpc()
                     .exchange(peer, FileCalls.APPEND, new RpcMessage<>(piece, buffer.flip()), timeout)
                     .value();

@@ -33,7 +33,12 @@ final class HeartbeatMonitorTest {
     void aDoubtedMemberIsDownInSpiteOfItsHeartbeatsUntilItAnswersAProbe() throws InterruptedException {
         var cluster = new MemoryCluster();
         ClusterNode gateway = cluster.addNode();
-        String worker = Stream.generate(cluster::addNode).limit(2).toList().getLast().self().id();
+        String worker = Stream.generate(cluster::addNode)
+                .limit(2)
+                .toList()
+                .getLast()
+                .self()
+                .id();
         var callable = new AtomicBoolean();
         cluster.network().deliverIf((_, to) -> !to.equals(worker) || callable.get());
         Rpc rpc = gateway.rpc();

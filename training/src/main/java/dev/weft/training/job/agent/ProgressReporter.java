@@ -83,7 +83,8 @@ final class ProgressReporter {
     }
 
     /** Sends reports until the driver says that the run is over, or has not been heard from for too long. */
-    void reportWhileWanted(Supplier<RunProfile> profiles, Supplier<WorkCounters> exertions, Supplier<OptionalLong> saveStandstills)
+    void reportWhileWanted(
+            Supplier<RunProfile> profiles, Supplier<WorkCounters> exertions, Supplier<OptionalLong> saveStandstills)
             throws InterruptedException {
         Deadline orphaned = after(ORPHANED_AFTER);
         Deadline profileDue = after(PROFILE_GAP);
@@ -122,7 +123,15 @@ final class ProgressReporter {
         Optional<RunProfile> profile =
                 profileDue && finished > profiled || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
         return new ProgressReport(
-                assignment.run(), cluster.self().id(), finished, losses, saved, saveStandstill, failure, profile, workCounters);
+                assignment.run(),
+                cluster.self().id(),
+                finished,
+                losses,
+                saved,
+                saveStandstill,
+                failure,
+                profile,
+                workCounters);
     }
 
     private synchronized void acknowledge(ProgressReport report) {

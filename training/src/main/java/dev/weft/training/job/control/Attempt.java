@@ -444,11 +444,11 @@ final class Attempt {
      * their work takes, and the more of it is unsaved, the longer they get. A commit needs the same disks as its save.
      */
     boolean isStuck(long patienceMillis, long now) {
-        long commitCost = Math.max(grantPolicy.commitCost(), savingMillis(nextToCommit().orElse(0)));
+        long commitCost =
+                Math.max(grantPolicy.commitCost(), savingMillis(nextToCommit().orElse(0)));
         long usual = 3 * Math.max(iterationMillis(), commitCost);
         long atStake = (progressAt - grantPolicy.committedAt()) / UNSAVED_PER_GRACE;
-        return !isWaitingForSpool()
-                && hasStoodStillFor(Math.max(patienceMillis, Math.max(usual, atStake)), now);
+        return !isWaitingForSpool() && hasStoodStillFor(Math.max(patienceMillis, Math.max(usual, atStake)), now);
     }
 
     /**
@@ -456,9 +456,7 @@ final class Attempt {
      * gets the time that the store allows the slowest disk.
      */
     private boolean hasStoodStillFor(long millis, long now) {
-        long syncMillis = savingAt > now - REPORT_GAP_MILLIS_MAX
-                ? syncMillisMax()
-                : 0;
+        long syncMillis = savingAt > now - REPORT_GAP_MILLIS_MAX ? syncMillisMax() : 0;
         return now - Math.max(progressAt, forgivenAt) > Math.max(millis, syncMillis);
     }
 

@@ -34,7 +34,8 @@ class ProgressReporterTest {
                 try {
                     reporter.reportWhileWanted(
                             () -> new RunProfile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, RunProfile.Spills.NONE, 0),
-                            () -> WorkCounters.NONE, OptionalLong::empty);
+                            () -> WorkCounters.NONE,
+                            OptionalLong::empty);
                 } catch (InterruptedException _) {
                     // The test is over.
                 }

@@ -94,7 +94,12 @@ final class JobEndingTest {
     void aStopEndsAJobWithinSeconds(State state) {
         World world = state.reached(NONE);
         world.tell(new DriverEvent.StopRequested());
-        world.runFor(switch (state) { case SAVING -> 12_000; case COMMITTING -> 8_000; default -> 2_000; });
+        world.runFor(
+                switch (state) {
+                    case SAVING -> 12_000;
+                    case COMMITTING -> 8_000;
+                    default -> 2_000;
+                });
         assertThat(world.end).contains(new DriverCommand.End(Optional.empty()));
         assertThat(world.unjudged).isEqualTo(state == State.SCANNING_FOR_HELD_OUT_ROWS);
     }
@@ -221,7 +226,8 @@ final class JobEndingTest {
         world.saveMillis = 0;
         world.openMillis = 5_000;
         world.runFor(3_000);
-        assertThat(world.status().stalledBecause()).contains("Recovering: node 0 makes no progress in saving a version");
+        assertThat(world.status().stalledBecause())
+                .contains("Recovering: node 0 makes no progress in saving a version");
     }
 
     @Test

@@ -280,7 +280,9 @@ final class World {
                 finished,
                 losses,
                 saved,
-                savingSince.stream().map(since -> Math.max(0, now - since - saveMovesMillis)).findFirst(),
+                savingSince.stream()
+                        .map(since -> Math.max(0, now - since - saveMovesMillis))
+                        .findFirst(),
                 failure,
                 Optional.empty(),
                 WorkCounters.NONE));

@@ -266,9 +266,7 @@ public final class HeapGuard {
 
     /** The error for the caller's query, which has asked for more memory than is free. */
     TrinoException refusal() {
-        return SplitAllocation.CURRENT.isBound()
-                ? blame(SplitAllocation.CURRENT.get())
-                : tooLarge();
+        return SplitAllocation.CURRENT.isBound() ? blame(SplitAllocation.CURRENT.get()) : tooLarge();
     }
 
     /**
