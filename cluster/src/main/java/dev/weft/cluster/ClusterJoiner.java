@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import static dev.weft.cluster.raft.RaftCatalog.CLUSTER_KEY;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
@@ -28,7 +29,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * node.
  */
 final class ClusterJoiner {
-    private static final String CLUSTER_KEY = "cluster/id";
     private static final Endpoint<Void, String> CLUSTER_ID = new Endpoint<>("cluster.id", Void.class, String.class);
     private static final Endpoint<Void, String> BOOT_ID = new Endpoint<>("cluster.boot", Void.class, String.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);

@@ -71,15 +71,15 @@ final class NetworkNode implements ClusterNode {
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
-                rpc.handle(Witness.TESTIFY, replicated::hear);
+                replicated.hearWitnesses(rpc);
                 joiner.join(replicated, () -> replicated.claimVote(settings.gateways()));
                 liveness = startMonitor(replicated);
             } else {
                 RemoteCatalog remote =
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
-                Optional<Witness> witness = startWitness(directory.resolve("seen.json"), remote);
-                joiner.join(remote, () -> witness.ifPresent(Witness::testify));
+                Witness witness = startWitness(directory.resolve("seen.json"), remote);
+                joiner.join(remote, witness::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = workerLiveness.get();
             }
@@ -131,20 +131,11 @@ final class NetworkNode implements ClusterNode {
         return replicated;
     }
 
-    /** Several gateways vouch for each other, but a single one has only its workers. */
-    private Optional<Witness> startWitness(Path file, Catalog remote) {
-        if (settings.gateways().size() > 1) {
-            return Optional.empty();
-        }
+    private Witness startWitness(Path file, Catalog remote) {
         Witness witness = new Witness(
-                file,
-                settings.gateways().getFirst(),
-                rpc,
-                identity::clusterId,
-                identity.nodeId(),
-                () -> remote.latest().revision());
+                file, this::gateways, rpc, identity::clusterId, identity.nodeId(), () -> remote.latest().revision());
         parts.register(witness::close);
-        return Optional.of(witness);
+        return witness;
     }
 
     private HeartbeatMonitor startMonitor(RaftCatalog replicated) {

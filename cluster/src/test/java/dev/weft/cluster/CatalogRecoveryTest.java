@@ -129,7 +129,7 @@ final class CatalogRecoveryTest {
         cluster.launch(0);
         assertThatThrownBy(cluster.catalog(1)::snapshot).isInstanceOf(CatalogUnavailable.class);
 
-        assertThat(cluster.recover()).singleElement().asString().contains("its disk is an old copy");
+        assertThat(cluster.recover()).singleElement().asString().contains("put back to old disks");
         assertThat(cluster.get(1, "key")).contains("first");
         cluster.put(1, "key", "later");
         cluster.stop(0);
@@ -150,16 +150,15 @@ final class CatalogRecoveryTest {
         cluster.count(0, 30);
         cluster.launch(1);
         await("the gateway to stop answering", () -> !succeeds(cluster.catalog(0)::snapshot));
-        assertThatThrownBy(cluster.catalog(0)::snapshot).hasMessageContaining("its disk is an old copy");
+        assertThatThrownBy(cluster.catalog(0)::snapshot).hasMessageContaining("put back to old disks");
 
         cluster.stop(0, 1);
         cluster.launch(0);
-        assertThat(cluster.recover()).singleElement().asString().contains("its disk is an old copy");
+        assertThat(cluster.recover()).singleElement().asString().contains("put back to old disks");
         cluster.start(1);
     }
 
     @Test
-    @KnownBug(value = "late-witness-of-an-old-disk-is-not-believed", failsWith = "the worker that knows better")
     void aWorkerThatComesAfterAnotherRestartStillShowsUpAnOldDisk() throws IOException {
         start(1, 1);
         putTheGatewayBack(() -> {
@@ -177,7 +176,7 @@ final class CatalogRecoveryTest {
                 cluster.catalog(0).snapshot();
                 return cluster.nodeIfStarted(1).isPresent();
             } catch (CatalogUnavailable e) {
-                return e.getMessage().contains("its disk is an old copy");
+                return e.getMessage().contains("put back to old disks");
             }
         });
         assertThat(cluster.nodeIfStarted(1)).as("the worker that knows better").isEmpty();
@@ -252,7 +251,6 @@ final class CatalogRecoveryTest {
     }
 
     @Test
-    @KnownBug(value = "old-disks-under-most-gateways-go-unnoticed", failsWith = "what the gateways answer")
     void gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter() throws IOException {
         start(3, 1);
         cluster.stop(0, 1, 2);
@@ -271,10 +269,55 @@ final class CatalogRecoveryTest {
         cluster.launch(0, 1, 2);
 
         Catalog catalog = cluster.catalog(3);
-        IntStream.range(0, 18)
-                .forEach(_ -> succeeds(() -> assertThat(catalog.snapshot("key").get("key", String.class))
+        await("the gateways to give their reason", () -> {
+            try {
+                assertThat(catalog.snapshot("key").get("key", String.class))
                         .as("what the gateways answer")
-                        .contains("forgotten")));
+                        .contains("forgotten");
+                return false;
+            } catch (CatalogUnavailable e) {
+                return e.getCause().getMessage().contains("put back to old disks");
+            }
+        });
+        assertThat(cluster.recover()).anyMatch(line -> line.contains("put back to old disks"));
+        assertThat(cluster.get(3, "key")).contains("first");
+        cluster.put(3, "key", "later");
+    }
+
+    /** The witness comes late, and has gone again when another gateway takes the lead. */
+    @Test
+    void aDoubtBindsLaterLeadersAndIsOverruledByTheGatewaysThatRun() throws IOException {
+        start(3, 1);
+        cluster.stop(3, 0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.backUp(gateway);
+        }
+        cluster.start(0, 1, 2);
+        cluster.put(0, "key", "forgotten");
+        cluster.start(3);
+        cluster.stop(3, 0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.restore(gateway);
+        }
+        cluster.start(0, 1, 2);
+        cluster.count(0, 10);
+
+        cluster.launch(3);
+        await(
+                "every gateway to know of the doubt",
+                () -> IntStream.range(0, 3)
+                        .allMatch(gateway -> cluster.catalog(gateway)
+                                .latest()
+                                .get("cluster/doubt")
+                                .isPresent()));
+        int leader = cluster.awaitLeaderAmong(0, 1, 2);
+        cluster.stop(3, leader);
+        int next = cluster.awaitLeaderAmong((leader + 1) % 3, (leader + 2) % 3);
+        assertThatThrownBy(cluster.catalog(next)::snapshot).isInstanceOf(CatalogUnavailable.class);
+
+        cluster.recover();
+        cluster.start(3, leader);
+        assertThat(cluster.get(3, "key")).contains("first");
     }
 
     @Test

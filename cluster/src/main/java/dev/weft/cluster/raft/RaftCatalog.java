@@ -51,6 +51,9 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
+    /** The key of the cluster's id. */
+    public static final String CLUSTER_KEY = "cluster/id";
+
     /** The operator's two commands to a waiting gateway. All gateways get the first before any gets the second. */
     public static final Endpoint<Void, String> PREPARE_RECOVERY =
             new Endpoint<>("raft.prepare-recovery", Void.class, String.class);
@@ -88,7 +91,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
-    private Witnesses witnesses;
+    private final AtomicReference<Reign> reign = new AtomicReference<>();
 
     /**
      * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
@@ -123,15 +126,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 (replica, in) -> replica.takeLead(StartLeaderElectionRequestProto.parseFrom(in))
                         .toByteArray());
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
-        rpc.handle(LAST_COMMIT, _ -> confirmedLastCommit());
+        rpc.handle(LAST_COMMIT, _ -> lastCommitForReader());
         rpc.handleWithBytes(
                 SUBMIT,
-                in -> RpcMessage.of(replica()
+                in -> RpcMessage.of(reign()
                         .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
         rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));
-        rpc.handle(RECOVER, _ -> supervisor.recover());
+        rpc.handle(RECOVER, _ -> supervisor.recover(Timeline.doubtIn(latest())));
     }
 
     private interface ReplicaHandler {
@@ -171,22 +174,38 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private Void catchUpWithLeader(Deadline deadline) throws InterruptedException {
         Address leader = requireLeader();
+        Replica replica = replica();
         LogPosition lastCommit = leader.equals(self)
-                ? confirmedLastCommit()
+                ? lastCommitForReader()
                 : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(LEADER_TIMEOUT));
-        if (!replica().awaitApplied(lastCommit, deadline)) {
-            throw new ClusterException("This gateway is still catching up");
-        }
+        awaitApplied(replica, lastCommit, deadline);
+        replica.gate().vouchedFor();
         return null;
     }
+
+    private static void awaitApplied(Replica replica, LogPosition position, Deadline deadline)
+            throws InterruptedException {
+        if (!replica.awaitApplied(position, deadline)) {
+            throw new ClusterException("This gateway is still catching up");
+        }
+    }
+
+    private LogPosition lastCommitForReader() {
+        Replica replica = replica();
+        Lead lead = confirmLead(replica);
+        reignOf(replica, lead).checkAnswers();
+        return lead.lastCommit();
+    }
+
+    /** @param unvouched whether a gateway of the confirming majority may be on an old disk that nobody has noticed */
+    private record Lead(LogPosition lastCommit, boolean unvouched) {}
 
     /**
      * Raft's read index: our last commit, once a majority has said, after we read it, that it knows no later term.
      * Ratis has its own, but skips the majority when nothing was committed since the last read, and so lets a replaced
      * leader answer.
      */
-    private LogPosition confirmedLastCommit() {
-        Replica replica = replica();
+    private Lead confirmLead(Replica replica) {
         long term = replica.term();
         LogPosition lastCommit = replica.lastCommitAsLeaderOf(term)
                 .orElseThrow(() -> new ClusterException("This gateway does not lead"));
@@ -206,7 +225,39 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
-        return lastCommit;
+        return new Lead(
+                lastCommit, replica.gate().isUnvouched() || answers.stream().anyMatch(ReplicaStatus::unvouched));
+    }
+
+    /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */
+    private Reign reign() {
+        Replica replica = replica();
+        Reign known = reign.get();
+        if (known == null || !known.isOf(replica, replica.term()) || !replica.isLeader()) {
+            return reignOf(replica, confirmLead(replica));
+        }
+        checkUndoubted();
+        return known;
+    }
+
+    /** Every read and change comes by here first, so the first call of a term sees just what the leader inherited. */
+    private synchronized Reign reignOf(Replica replica, Lead lead) {
+        checkUndoubted();
+        long term = lead.lastCommit().term();
+        if (reign.get() == null || !reign.get().isOf(replica, term)) {
+            if (replica != replica() || replica.term() != term) {
+                throw new ClusterException("This gateway does not lead");
+            }
+            reign.set(new Reign(replica, term, latest(), lead.unvouched()));
+        }
+        return reign.get();
+    }
+
+    private void checkUndoubted() {
+        Optional<Timeline.Doubt> doubt = Timeline.doubtIn(latest());
+        if (doubt.isPresent()) {
+            throw new GatewayNotAnswering(doubt.get().reason());
+        }
     }
 
     /**
@@ -272,7 +323,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             throws InterruptedException {
         Address leader = requireLeader();
         if (leader.equals(self)) {
-            return replica().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
+            return reign().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
         }
         RpcMessage<String> request = new RpcMessage<>(id, ByteBuffer.wrap(transaction));
         return Optional.ofNullable(
@@ -300,42 +351,42 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         if (reason.isPresent()) {
             throw new GatewayNotAnswering(reason.get());
         }
-        if (replica().isOnlyVoter() && !witnesses().haveSpoken()) {
-            throw new GatewayNotAnswering("it has not yet heard from its workers");
-        }
+        checkUndoubted();
         return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
     }
 
-    /** On the only gateway, weighs what a worker has seen. Nothing more is read or changed if the catalog lacks it. */
-    public Witness.Sighting hear(Witness.Testimony testimony) throws IOException {
-        Replica replica = replica();
-        if (!replica.isOnlyVoter() || !testimony.clusterId().equals(clusterId.get())) {
-            throw new ClusterException("That node is no witness for this gateway");
-        }
-        Witnesses heard = witnesses();
-        Snapshot latest = latest();
-        if (replica.doubt().isEmpty() && heard.contradicts(testimony, latest)) {
-            String reason =
-                    "node %s has seen changes that its catalog lacks, so its disk is an old copy. Put the newer disk back, or give those changes up with 'weft recover'"
-                            .formatted(testimony.node());
-            log.error("This gateway stops answering, because %s", reason);
-            replica.doubt(reason);
-        }
-        if (replica.doubt().isPresent()) {
-            throw new GatewayNotAnswering(replica.doubt().get());
-        }
-        return heard.accept(testimony, latest);
+    /** Has this gateway, whenever it leads, weigh what each {@link Witness} has seen. */
+    public void hearWitnesses(Rpc workers) {
+        workers.handle(Witness.TESTIFY, this::hear);
     }
 
-    /** Every commit on the only gateway comes by here first, so the first call sees just what was on the disk. */
-    private synchronized Witnesses witnesses() {
-        if (!replica().isLeader()) {
-            throw new ClusterException("The gateways have no leader");
+    /** Returns what the worker is to remember from now on, which includes all that it had seen. */
+    private Timeline.Sighting hear(Witness.Testimony testimony) throws InterruptedException {
+        if (!requireLeader().equals(self)) {
+            throw new ClusterException("This gateway does not lead");
         }
-        if (witnesses == null) {
-            witnesses = new Witnesses(latest());
+        Reign current = reign();
+        Snapshot latest = latest();
+        if (!latest.get(CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
+            throw new ClusterException("That node is no witness for this cluster");
         }
-        return witnesses;
+        if (testimony.contradicts(latest)) {
+            // The worker may be ahead of a leader that was replaced, or is slow to apply. Only a fresh read is proof.
+            Replica replica = replica();
+            Lead lead = confirmLead(replica);
+            Deadline deadline = Deadline.after(LEADER_TIMEOUT);
+            awaitApplied(replica, lead.lastCommit(), deadline);
+            current = reignOf(replica, lead);
+            latest = latest();
+            if (testimony.contradicts(latest)) {
+                Timeline.Doubt doubt = new Timeline.Doubt(testimony.node(), testimony.newestRevision());
+                log.error("The gateways stop answering, because %s", doubt.reason());
+                current.object(doubt, latest, deadline);
+                throw new GatewayNotAnswering(doubt.reason());
+            }
+        }
+        current.heard(testimony.node());
+        return Timeline.Sighting.of(latest);
     }
 
     /** If the leader does not count this gateway as a voter, asks for the vote of a gateway that has been removed. */

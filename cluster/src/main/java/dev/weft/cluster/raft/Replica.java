@@ -236,11 +236,6 @@ final class Replica implements AutoCloseable {
         return doubt;
     }
 
-    void doubt(String reason) throws IOException {
-        doubt = Optional.of(reason);
-        folder.doubt(reason);
-    }
-
     void clearDoubt() {
         try {
             if (doubt.isPresent()) {
@@ -313,6 +308,7 @@ final class Replica implements AutoCloseable {
                 machine.confirmed(),
                 doubt.isPresent(),
                 gate.caughtUp(last),
+                gate.isUnvouched(),
                 leads && term == termAfter);
     }
 

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param confirmed its {@link ConfirmedMark}, which lies beyond the end of its log if that has been cut
  * @param doubted whether its log is known to be an old one
  * @param caughtUp whether it is known to remember everything that it has ever promised
+ * @param unvouched see {@link VoterGate#isUnvouched}
  */
 record ReplicaStatus(
         Address address,
@@ -25,6 +26,7 @@ record ReplicaStatus(
         LogPosition confirmed,
         boolean doubted,
         boolean caughtUp,
+        boolean unvouched,
         boolean leader) {
     static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.standing");
 

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.catalog.Lineage;
+import java.time.Instant;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
@@ -66,6 +68,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private volatile Optional<String> failure = Optional.empty();
     private volatile FolderChange changeDue = FolderChange.NONE;
+    private volatile long termDue;
     private volatile boolean leads;
     private Deadline nextReopen = Deadline.after(Duration.ZERO);
     private long ledTerm;
@@ -150,10 +153,17 @@ final class ReplicaSupervisor implements AutoCloseable {
         return obstacle;
     }
 
-    /** The second half of {@code weft recover}. */
-    RecoveryAnswer recover() throws InterruptedException {
+    /**
+     * The second half of {@code weft recover}.
+     *
+     * @param doubt the one that stops the catalog, as far as this gateway knows
+     */
+    RecoveryAnswer recover(Optional<Timeline.Doubt> doubt) throws InterruptedException {
         Opened now = require();
         Replica replica = now.replica;
+        if (doubt.isPresent() && whyNotAnswering().isEmpty()) {
+            return overrule(replica, doubt.get());
+        }
         Set<Address> voters = replica.voters().all();
         if (gateways.size() > 1 || voters.size() > 1) {
             return now.rejoiner.force(clusterId.get());
@@ -171,6 +181,16 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(self));
         return RecoveryAnswer.goesOn(obstacle.get());
+    }
+
+    /** A gateway may always raise its term. That deposes the leader, and the next one begins a lineage. */
+    private RecoveryAnswer overrule(Replica replica, Timeline.Doubt doubt) throws InterruptedException {
+        // Otherwise another gateway has been told first, and this one has taken up its term.
+        if (Lineage.startOf(replica.term()) <= doubt.seenRevision()) {
+            termDue = Lineage.after(doubt.seenRevision(), Instant.now());
+            reopenAfter(replica, "an operator recovers its catalog", FolderChange.NONE);
+        }
+        return RecoveryAnswer.goesOn(doubt.reason());
     }
 
     private void reopenAfter(Replica replica, String reason, FolderChange change) throws InterruptedException {
@@ -257,7 +277,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             folder.beginLineage(self);
             survey = folder.survey();
         }
-        folder.mend(survey, promised.map(Replica.Promises::term).orElse(0L));
+        folder.mend(survey, Math.max(termDue, promised.map(Replica.Promises::term).orElse(0L)));
         LogPosition last = survey.last();
         if (onlyCopy && before.filter(old -> !last.reaches(old.applied())).isPresent()) {
             folder.doubt("its catalog lacks changes that this process has confirmed, so its disk is an old copy");

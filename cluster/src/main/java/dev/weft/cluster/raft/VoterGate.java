@@ -14,8 +14,10 @@ final class VoterGate {
     private Bound bound;
     private boolean forced;
     private boolean caughtUp;
+    private boolean unvouched;
 
     synchronized void learn(Bound found) {
+        unvouched |= found.leaderless();
         // Each bound is valid alone. The first term stands, as a later one would only bar us from new elections. The
         // latest log stands, as an earlier one may end in an uncommitted entry that has since gone with its disk.
         bound = bound == null ? found : new Bound(bound.term(), found.last(), found.leaderless());
@@ -29,6 +31,18 @@ final class VoterGate {
         long term = forced ? bound.term() : Lineage.after(Math.max(found.term(), termFloor()), now);
         bound = new Bound(term, found.last(), found.leaderless());
         forced = true;
+    }
+
+    /**
+     * Whether the bound rests on most disks being current, rather than on a working majority, and no leader has answered
+     * a read since. Only the workers can tell whether they are.
+     */
+    synchronized boolean isUnvouched() {
+        return unvouched;
+    }
+
+    synchronized void vouchedFor() {
+        unvouched = false;
     }
 
     synchronized boolean isShut() {

@@ -1,5 +1,10 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.raft.Timeline.Sighting;
+import dev.weft.cluster.catalog.Snapshot;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.List;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
@@ -18,11 +23,11 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * A worker's memory of how far the catalog of a cluster's only gateway has come. The worker keeps telling the gateway,
- * whose {@link Witnesses} judge it. The memory is also kept in a file, for when the whole cluster is restarted.
+ * A worker's memory of how far the catalog has come. The worker keeps telling the leading gateway, which judges it by the
+ * {@link Timeline}. The memory is also kept in a file, for when the whole cluster is restarted.
  */
 public final class Witness implements AutoCloseable {
-    public static final Endpoint<Testimony, Sighting> TESTIFY =
+    static final Endpoint<Testimony, Sighting> TESTIFY =
             new Endpoint<>("catalog.testify", Testimony.class, Sighting.class);
 
     private static final Logger log = Logger.get(Witness.class);
@@ -30,65 +35,96 @@ public final class Witness implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int FORMAT = 1;
 
-    /** A revision, and the gateway's process that showed it. */
-    public record Sighting(String process, long revision) {
-        static final Sighting NONE = new Sighting("", 0);
+    /** @param followedRevision the revision of the worker's own copy of the catalog, which may be newer than the sighting */
+    record Testimony(String clusterId, String node, Sighting seen, long followedRevision) {
+        boolean contradicts(Snapshot snapshot) {
+            return followedRevision > snapshot.revision() || Timeline.lacks(snapshot, seen);
+        }
+
+        long newestRevision() {
+            return Math.max(followedRevision, seen.revision());
+        }
     }
 
-    /** @param followedRevision the revision of the worker's own copy of the catalog, from whichever process */
-    public record Testimony(String clusterId, String node, Sighting seen, long followedRevision) {}
-
-    /** The checksum keeps a flipped bit from stopping the cluster. */
-    private record Stored(int format, String process, long revision, int checksum) {
-        static Stored of(String process, long revision) {
-            return new Stored(FORMAT, process, revision, Objects.hash(process, revision));
+    /** The checksum keeps a flipped bit, or a file from the node's time in another cluster, from stopping this one. */
+    private record Stored(int format, String mark, long revision, int checksum) {
+        static Stored of(String clusterId, String mark, long revision) {
+            return new Stored(FORMAT, mark, revision, Objects.hash(clusterId, mark, revision));
         }
     }
 
     private final Path file;
-    private final Address gateway;
+    private final Supplier<List<Address>> gateways;
     private final Rpc rpc;
+    private final Supplier<String> clusterId;
     private final Supplier<Testimony> testimony;
+    private final Lock speaking = new ReentrantLock(true);
     private final BackgroundLoop speaker;
     private final BackgroundLoop saver;
     private volatile Sighting seen;
+    private int leaderIndex;
     private Sighting saved;
     private boolean closed;
 
     public Witness(
             Path file,
-            Address gateway,
+            Supplier<List<Address>> gateways,
             Rpc rpc,
             Supplier<String> clusterId,
             String node,
             LongSupplier followedRevision) {
         this.file = file;
-        this.gateway = gateway;
+        this.gateways = gateways;
         this.rpc = rpc;
-        this.saved = clusterId.get().isEmpty() ? Sighting.NONE : load(file);
+        this.clusterId = clusterId;
+        this.saved = load();
         this.seen = saved;
         this.testimony = () -> new Testimony(clusterId.get(), node, seen, followedRevision.getAsLong());
-        this.speaker = BackgroundLoop.start("catalog-witness", () -> PERIOD, this::testify);
+        this.speaker = BackgroundLoop.start("catalog-witness", () -> PERIOD, () -> {
+            try {
+                testify();
+            } catch (RpcException e) {
+                log.debug("No gateway took this node's word: %s", e.getMessage());
+            }
+        });
         // A slow disk must not keep the worker from speaking.
         this.saver = BackgroundLoop.start("catalog-witness-file", () -> PERIOD.multipliedBy(4), this::save);
     }
 
-    /** Tells the gateway now, as a worker does before it asks for any change. */
+    /**
+     * Tells the leader now, as a worker does before it joins. A node that has never joined has nothing to tell.
+     *
+     * @throws RpcException if no gateway takes its word
+     */
     public void testify() {
-        synchronized (testimony) {
-            try {
-                seen = rpc.call(Peer.at(gateway), TESTIFY, testimony.get(), TIMEOUT);
-            } catch (RpcException e) {
-                log.debug("The gateway did not take this node's word: %s", e.getMessage());
+        if (clusterId.get().isEmpty()) {
+            return;
+        }
+        speaking.lock();
+        try {
+            List<Address> candidates = gateways.get();
+            for (int left = candidates.size(); left > 0; left--) {
+                Address gateway = candidates.get(Math.floorMod(leaderIndex, candidates.size()));
+                try {
+                    seen = rpc.call(Peer.at(gateway), TESTIFY, testimony.get(), TIMEOUT);
+                    return;
+                } catch (RpcException e) {
+                    leaderIndex++;
+                    if (left == 1) {
+                        throw e;
+                    }
+                }
             }
+        } finally {
+            speaking.unlock();
         }
     }
 
-    private static Sighting load(Path file) {
+    private Sighting load() {
         try {
             Stored stored = Json.read(Files.readAllBytes(file), Stored.class);
-            return stored != null && stored.equals(Stored.of(stored.process, stored.revision))
-                    ? new Sighting(stored.process, stored.revision)
+            return stored != null && stored.equals(Stored.of(clusterId.get(), stored.mark, stored.revision))
+                    ? new Sighting(stored.mark, stored.revision)
                     : Sighting.NONE;
         } catch (IOException | IllegalArgumentException _) {
             // A worker that cannot remember is no witness.
@@ -100,7 +136,7 @@ public final class Witness implements AutoCloseable {
         Sighting now = seen;
         if (!closed && !now.equals(saved)) {
             try {
-                DurableFiles.replace(file, Json.toBytes(Stored.of(now.process, now.revision)));
+                DurableFiles.replace(file, Json.toBytes(Stored.of(clusterId.get(), now.mark(), now.revision())));
                 saved = now;
             } catch (IOException e) {
                 log.debug("Cannot write %s: %s", file, e.getMessage());

@@ -1,0 +1,89 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.Timeline.Doubt;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One leader's term, and what the leader owes to the {@link Timeline} in it. If the gateways have started with nobody to
+ * vouch for their disks, it hears each {@link Witness} before it answers. It commits its mark before any other change.
+ */
+final class Reign {
+    /** How long to wait for workers that do not speak. One that speaks later is still believed. */
+    private static final Duration HEARING = Duration.ofSeconds(5);
+
+    private final Replica replica;
+    private final long term;
+    private final Transaction mark;
+    private final Set<String> unheard = ConcurrentHashMap.newKeySet();
+    private final Deadline hearingEnds = Deadline.after(HEARING);
+    private volatile boolean marked;
+    private volatile Objection objection;
+
+    private record Objection(Doubt doubt, Transaction transaction) {}
+
+    /** @param inherited all that earlier leaders have committed */
+    Reign(Replica replica, long term, Snapshot inherited, boolean needsHearing) {
+        this.replica = replica;
+        this.term = term;
+        this.mark = Timeline.beginReign(inherited);
+        if (needsHearing) {
+            Member.allIn(inherited).stream()
+                    .filter(member -> !member.gateway())
+                    .forEach(worker -> unheard.add(worker.id()));
+        }
+    }
+
+    boolean isOf(Replica leader, long leaderTerm) {
+        return replica == leader && term == leaderTerm;
+    }
+
+    void heard(String worker) {
+        unheard.remove(worker);
+    }
+
+    /** Stops answering at once, and commits the doubt, so that it binds every later leader too. */
+    void object(Doubt doubt, Snapshot latest, Deadline deadline) throws InterruptedException {
+        synchronized (this) {
+            if (objection == null) {
+                objection = new Objection(doubt, Timeline.raise(latest, doubt));
+            }
+        }
+        commit(objection.transaction, deadline);
+    }
+
+    /** @throws GatewayNotAnswering if nothing may be read or changed */
+    void checkAnswers() {
+        if (objection != null) {
+            throw new GatewayNotAnswering(objection.doubt.reason());
+        }
+        if (!unheard.isEmpty() && !hearingEnds.passed()) {
+            throw new GatewayNotAnswering("it has not yet heard from its workers");
+        }
+    }
+
+    /** As {@link Replica#submit}. */
+    Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline) throws InterruptedException {
+        checkAnswers();
+        if (!marked) {
+            commit(mark, deadline);
+            marked = true;
+        }
+        return replica.submit(id, transaction, deadline);
+    }
+
+    private void commit(Transaction own, Deadline deadline) throws InterruptedException {
+        if (replica.submit(own.requestId(), own.encode(), deadline).isEmpty()) {
+            throw new ClusterException("This gateway's term is over");
+        }
+    }
+}
