@@ -63,6 +63,17 @@ record CatalogFiles(Path cluster) {
         return named("log_inprogress_.*").getFirst();
     }
 
+    boolean logHolds(String text) {
+        return named("log_.*").stream().anyMatch(segment -> {
+            try {
+                return find(Files.readAllBytes(segment), text) >= 0;
+            } catch (IOException _) {
+                // The segment has just been renamed.
+                return false;
+            }
+        });
+    }
+
     Map<Path, String> contents() throws IOException {
         Map<Path, String> contents = new TreeMap<>();
         for (Path file : named(".*")) {

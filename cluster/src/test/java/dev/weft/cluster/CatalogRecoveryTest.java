@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,6 +105,66 @@ final class CatalogRecoveryTest {
                 .singleElement()
                 .asString()
                 .startsWith("abandoned-");
+    }
+
+    /** The files that were named in between may be gone, so the revisions in between will not do. */
+    @ParameterizedTest
+    @CsvSource({"entries,cut off", "entries,restarted", "image,restarted"})
+    void aRecoveryFromAGatewayThatWasCatchingUpGoesOnFromBeforeItsAbsence(String sent, String absence)
+            throws IOException {
+        start(3, 0);
+        CatalogFiles files = CatalogFiles.of(cluster, 2);
+        if (absence.equals("cut off")) {
+            cluster.isolate(2);
+        } else {
+            cluster.stop(2);
+        }
+        cluster.put(0, "key", "passing");
+        // One message carries 2 MB, and the log's start is dropped after the first image.
+        int fillers = sent.equals("image") ? 100 : 6;
+        IntStream.range(0, fillers).forEach(_ -> cluster.put(0, "filler", "x".repeat(5_000_000 / fillers)));
+        await(
+                "the logs' starts to be dropped",
+                () -> !sent.equals("image")
+                        || IntStream.of(0, 1)
+                                .allMatch(gateway -> CatalogFiles.of(cluster, gateway)
+                                        .named("log_0-.*")
+                                        .isEmpty()));
+        cluster.put(0, "key", "never sent");
+        cluster.withhold((to, entries) -> to == 2 && entries.contains("never sent"));
+        cluster.heal();
+        if (absence.equals("restarted")) {
+            cluster.launch(2);
+        }
+        await(
+                "a part of the history to arrive",
+                () -> sent.equals("image") ? !files.images().isEmpty() : files.logHolds("passing"));
+
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0, 1);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("first");
+        assertThat(cluster.get(2, "key")).contains("first");
+    }
+
+    @Test
+    void aRecoveryFromAGatewayThatHasCaughtUpLosesNothing() throws IOException {
+        start(3, 0);
+        cluster.stop(2);
+        IntStream.range(0, 6).forEach(_ -> cluster.put(0, "filler", "x".repeat(800_000)));
+        cluster.put(0, "key", "caught up with");
+        cluster.start(2);
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.launch(0, 1);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("caught up with");
+        assertThat(CatalogFiles.of(cluster, 2).root().resolve("before-catch-up"))
+                .doesNotExist();
     }
 
     @Test
@@ -269,15 +330,11 @@ final class CatalogRecoveryTest {
         cluster.launch(0, 1, 2);
 
         Catalog catalog = cluster.catalog(3);
-        await("the gateways to give their reason", () -> {
-            try {
-                assertThat(catalog.snapshot("key").get("key", String.class))
-                        .as("what the gateways answer")
-                        .contains("forgotten");
-                return false;
-            } catch (CatalogUnavailable e) {
-                return e.getCause().getMessage().contains("put back to old disks");
-            }
+        await("the gateways to doubt their disks", () -> {
+            succeeds(() -> assertThat(catalog.snapshot("key").get("key", String.class))
+                    .as("what the gateways answer")
+                    .contains("forgotten"));
+            return IntStream.range(0, 3).allMatch(gateway -> CatalogFiles.of(cluster, gateway).logHolds("cluster/doubt"));
         });
         assertThat(cluster.recover()).anyMatch(line -> line.contains("put back to old disks"));
         assertThat(cluster.get(3, "key")).contains("first");

@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.MoreFiles;
@@ -45,6 +46,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<Integer, Launch> launches = new ConcurrentHashMap<>();
     private volatile List<Address> gateways;
     private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
+    private volatile BiPredicate<Integer, String> withheld = (_, _) -> false;
     private volatile Duration voteDelay = Duration.ZERO;
 
     private record Launch(Thread thread, CompletableFuture<ClusterNode> node) {}
@@ -131,6 +133,11 @@ public final class TestCluster implements AutoCloseable {
     /** Drops the gateways' messages from one to another wherever the rule says. */
     void block(BiPredicate<Integer, Integer> rule) {
         blocked = rule;
+    }
+
+    /** Drops a leader's messages of entries wherever the rule says, which gets the receiver and the bytes as text. */
+    void withhold(BiPredicate<Integer, String> rule) {
+        withheld = rule;
     }
 
     /** Makes the answer to every request for a binding vote so much later. */
@@ -275,7 +282,8 @@ public final class TestCluster implements AutoCloseable {
         public <Q, R> RpcMessage<R> exchange(
                 Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
             int other = peer.address().port() - ports.first();
-            if (!blocked.test(self, other)) {
+            boolean dropped = endpoint.name().equals("raft.append") && withheld.test(other, new String(request.data().array(), ISO_8859_1));
+            if (!dropped && !blocked.test(self, other)) {
                 RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
                 if (endpoint.name().equals("raft.vote") && !isPreVote(request)) {
                     Uninterruptibles.sleepUninterruptibly(voteDelay);

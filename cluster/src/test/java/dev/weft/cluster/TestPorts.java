@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * claimed by listening on a port that such nodes do not use, so no other test takes them while their nodes are stopped.
  */
 public final class TestPorts implements AutoCloseable {
-    private static final int FIRST = 21_000;
+    private static final int FIRST = Integer.getInteger("weft.test.first-port", 21_000);
     private static final int WIDTH = 8;
     private static final int RANGES = 25;
     private static int next = ThreadLocalRandom.current().nextInt(RANGES);

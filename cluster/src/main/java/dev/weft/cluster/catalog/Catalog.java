@@ -1,5 +1,6 @@
 package dev.weft.cluster.catalog;
 
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Registration;
 import java.time.Duration;
@@ -109,4 +110,9 @@ public interface Catalog {
      * transactions need conditions that fence out the other.
      */
     boolean isLeader();
+
+    /** On the leader, a number that changes whenever another gateway's copy has grown, whatever else is heard of it. */
+    default long progressOf(Address gateway) {
+        return 0;
+    }
 }

@@ -49,6 +49,8 @@ final class CatalogFolder {
     private final Path votersFile;
     private final Path markFile;
     private final Path doubtFile;
+    private final Path beforeCatchUp;
+    private final Path goalFile;
     private Set<Path> syncedNames = Set.of();
 
     CatalogFolder(Path root) {
@@ -59,6 +61,8 @@ final class CatalogFolder {
         this.votersFile = logs.resolve("raft-meta.conf");
         this.markFile = root.resolve("confirmed");
         this.doubtFile = root.resolve("doubted");
+        this.beforeCatchUp = root.resolve("before-catch-up");
+        this.goalFile = beforeCatchUp.resolve("goal");
     }
 
     Path root() {
@@ -123,7 +127,10 @@ final class CatalogFolder {
         // Ratis may have left this file empty on a full disk. The vote is not kept, since VoterGate allows none in the
         // term in which a replica starts. A forgotten term matters only if its leader wrote an entry, which then names
         // it.
-        long term = Math.max(knownTerm, latestTerm(survey));
+        saveTerm(Math.max(knownTerm, latestTerm(survey)));
+    }
+
+    private void saveTerm(long term) throws IOException {
         DurableFiles.replace(termFile, ("term=" + term + "\nvotedFor=\n").getBytes(ISO_8859_1));
     }
 
@@ -162,6 +169,73 @@ final class CatalogFolder {
             DurableFiles.sync(root.getParent());
             log.warn("The history that the cluster has given up is now in %s", aside);
         }
+    }
+
+    /** Keeps the history as it is now, for a {@link CatchUp}. Nothing may be appended meanwhile. */
+    void keepForCatchUp(LogPosition goal) throws IOException {
+        endCatchUp();
+        CatalogFolder kept = new CatalogFolder(beforeCatchUp);
+        // The log comes first, since its start is dropped only after an image has replaced it.
+        keepAll(list(logs, "{log_*,raft-meta.conf}"), kept.logs);
+        keepAll(ImageFile.allIn(images).stream().map(ImageFile::path).toList(), kept.images);
+        setCatchUpGoal(goal);
+    }
+
+    private static void keepAll(List<Path> files, Path directory) throws IOException {
+        DurableFiles.createDirectories(directory);
+        for (Path file : files) {
+            Path kept = directory.resolve(file.getFileName());
+            if (file.getFileName().toString().startsWith("log_inprogress") || !link(kept, file)) {
+                DurableFiles.replace(kept, Files.readAllBytes(file));
+            }
+        }
+        DurableFiles.sync(directory);
+    }
+
+    /** Gives a finished file a second name, if the file system can. */
+    private static boolean link(Path name, Path file) {
+        try {
+            Files.createLink(name, file);
+            return true;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+    }
+
+    /** The kept history counts only while this file is there, and the log does not reach the position in it. */
+    void setCatchUpGoal(LogPosition goal) throws IOException {
+        ConfirmedMark.write(goalFile, goal);
+    }
+
+    LogPosition catchUpGoal() throws IOException {
+        return ConfirmedMark.read(goalFile).orElse(LogPosition.NONE);
+    }
+
+    void endCatchUp() throws IOException {
+        if (Files.deleteIfExists(goalFile)) {
+            DurableFiles.sync(beforeCatchUp);
+        }
+        if (Files.exists(beforeCatchUp)) {
+            MoreFiles.deleteRecursively(beforeCatchUp, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Goes back to the history from before an unfinished {@link CatchUp}, and moves away the part that had arrived. */
+    void undoCatchUp() throws IOException {
+        CatalogFolder kept = new CatalogFolder(beforeCatchUp);
+        FolderSurvey survey = survey();
+        if (!survey.last().reaches(catchUpGoal()) && !kept.survey().last().equals(LogPosition.NONE)) {
+            kept.saveTerm(Math.max(latestTerm(survey), kept.latestTerm(survey)));
+            Path group = logs.getParent();
+            if (Files.exists(group)) {
+                Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
+                DurableFiles.sync(root.getParent());
+                DurableFiles.rename(group, aside.resolve(group.getFileName()));
+                log.warn("The part of the history that this gateway had been sent is now in %s", aside);
+            }
+            DurableFiles.rename(kept.logs.getParent(), group);
+        }
+        endCatchUp();
     }
 
     /** Finds the catalog that goes furthest beyond a position, among those that an older release set aside whole. */

@@ -31,6 +31,10 @@ final class ConfirmedMark {
         this.file = file;
         this.position = position;
         this.synced = synced;
+        write(file, position);
+    }
+
+    static void write(Path file, LogPosition position) throws IOException {
         DurableFiles.replace(file, encode(position));
     }
 

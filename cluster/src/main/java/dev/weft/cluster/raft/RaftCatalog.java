@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
@@ -113,14 +114,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 RatisTransport.VOTE,
                 (replica, in) ->
                         replica.vote(RequestVoteRequestProto.parseFrom(in)).toByteArray());
-        serve(
-                RatisTransport.APPEND,
-                (replica, in) ->
-                        replica.append(AppendEntriesRequestProto.parseFrom(in)).toByteArray());
-        serve(
-                RatisTransport.INSTALL,
-                (replica, in) -> replica.install(InstallSnapshotRequestProto.parseFrom(in))
-                        .toByteArray());
+        serve(RatisTransport.APPEND, (replica, in) -> {
+            FromLeader sent = FromLeader.decode(in);
+            return replica.append(AppendEntriesRequestProto.parseFrom(sent.message()), sent.commitIndex()).toByteArray();
+        });
+        serve(RatisTransport.INSTALL, (replica, in) -> {
+            FromLeader sent = FromLeader.decode(in);
+            return replica.install(InstallSnapshotRequestProto.parseFrom(sent.message()), sent.commitIndex()).toByteArray();
+        });
         serve(
                 RatisTransport.TAKE_LEAD,
                 (replica, in) -> replica.takeLead(StartLeaderElectionRequestProto.parseFrom(in))
@@ -441,6 +442,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     @Override
     public boolean isLeader() {
         return supervisor.leads() && !MembershipRules.wasRemoved(latest(), self);
+    }
+
+    @Override
+    public long progressOf(Address gateway) {
+        return replica().acknowledgedBy(gateway);
     }
 
     @Override

@@ -59,8 +59,26 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final Address self;
     private final Predicate<RequestVoteRequestProto> mayStand;
     private final LongSupplier termFloor;
+    private final LongSupplier commitIndex;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
     private Election election;
+
+    /**
+     * A message of Ratis from a leader, with that leader's last commit. Ratis tells a follower only of the commits that
+     * it has been sent, so it could not know how far behind it is.
+     */
+    record FromLeader(long commitIndex, ByteBuffer message) {
+        static FromLeader decode(ByteBuffer bytes) {
+            return new FromLeader(bytes.getLong(), bytes.slice());
+        }
+
+        byte[] encode() {
+            return ByteBuffer.allocate(Long.BYTES + message.remaining())
+                    .putLong(commitIndex)
+                    .put(message.duplicate())
+                    .array();
+        }
+    }
 
     private record Election(long term, Deadline end, BooleanSupplier answersCount) {}
 
@@ -81,7 +99,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             QuorumCaller quorumCaller,
             Address self,
             Predicate<RequestVoteRequestProto> mayStand,
-            LongSupplier termFloor) {
+            LongSupplier termFloor, LongSupplier commitIndex) {
+        this.commitIndex = commitIndex;
         this.termFloor = termFloor;
         this.quorumCaller = quorumCaller;
         this.self = self;
@@ -105,6 +124,12 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
+    /** The last index that a follower has acknowledged to this replica, or -1. */
+    long acknowledgedBy(Address follower) {
+        LogAppender appender = appenders.get(Voters.id(follower));
+        return appender == null ? -1 : appender.getFollower().getMatchIndex();
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (!mayStand.test(request)) {
@@ -117,7 +142,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
                 ? new Election(term, Deadline.after(ELECTION_WINDOW), () -> true)
                 : electionOf(term);
         RequestVoteReplyProto reply =
-                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request, held.end.remaining()));
+                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request.toByteArray(), held.end.remaining()));
         if (held.end.passed() || !held.answersCount.getAsBoolean()) {
             throw new IOException("The vote came too late");
         }
@@ -137,7 +162,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         AppendEntriesReplyProto reply =
-                AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), APPEND, request, APPEND_TIMEOUT));
+                AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), APPEND, withCommit(request), APPEND_TIMEOUT));
         LogAppender appender = appenderOf(request.getServerRequest());
         if (reply.getResult() == AppendResult.NOT_LEADER) {
             throw stepDown(appender, reply.getTerm());
@@ -156,7 +181,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         try {
             InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
-                    send(request.getServerRequest(), INSTALL, request, INSTALL_TIMEOUT));
+                    send(request.getServerRequest(), INSTALL, withCommit(request), INSTALL_TIMEOUT));
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
                 throw stepDown(appenderOf(request.getServerRequest()), reply.getTerm());
             }
@@ -186,15 +211,19 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         return StartLeaderElectionReplyProto.parseFrom(
-                send(request.getServerRequest(), TAKE_LEAD, request, ELECTION_WINDOW));
+                send(request.getServerRequest(), TAKE_LEAD, request.toByteArray(), ELECTION_WINDOW));
+    }
+
+    private byte[] withCommit(MessageLite message) {
+        return new FromLeader(commitIndex.getAsLong(), ByteBuffer.wrap(message.toByteArray())).encode();
     }
 
     private ByteBuffer send(
-            RaftRpcRequestProto header, Endpoint<Stamp, Stamp> endpoint, MessageLite message, Duration timeout)
+            RaftRpcRequestProto header, Endpoint<Stamp, Stamp> endpoint, byte[] message, Duration timeout)
             throws IOException {
         Address peer = Voters.address(RaftPeerId.valueOf(header.getReplyId()));
         try {
-            return quorumCaller.call(peer, endpoint, message.toByteArray(), timeout);
+            return quorumCaller.call(peer, endpoint, message, timeout);
         } catch (RpcException e) {
             throw Thread.currentThread().isInterrupted()
                     ? new InterruptedIOException()

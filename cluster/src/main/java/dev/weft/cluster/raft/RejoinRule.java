@@ -69,6 +69,9 @@ final class RejoinRule {
             return new Bound(term, newest.last(), false);
         }
         if (forced && heard.size() >= majority) {
+            if (newest.partWay()) {
+                return new Wait("the gateway at %s was still catching up; try again".formatted(newest.address()));
+            }
             // An empty log would found a new cluster, to which none of the nodes' folders belong.
             return newest.last().equals(LogPosition.NONE)
                     ? new Wait("none of the gateways that answer has a catalog")

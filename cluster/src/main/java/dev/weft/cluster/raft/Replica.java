@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -97,6 +98,8 @@ final class Replica implements AutoCloseable {
     private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
     private final ClientId clientId = ClientId.randomId();
     private final ThreadGroup ratisThreads = new ThreadGroup("catalog");
+    private final CatchUp catchUp;
+    private final RatisTransport transport;
     private final CatalogMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -134,7 +137,8 @@ final class Replica implements AutoCloseable {
         this.self = self;
         this.quorumCaller = quorumCaller;
         this.doubt = folder.doubt();
-        RatisTransport transport = new RatisTransport(quorumCaller, self, this::mayStand, gate::termFloor);
+        this.catchUp = new CatchUp(folder);
+        transport = new RatisTransport(quorumCaller, self, this::mayStand, gate::termFloor, this::commitIndex);
         machine = new CatalogMachine(folder, mark, this::commitIndex, onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);
@@ -307,9 +311,18 @@ final class Replica implements AutoCloseable {
                 last,
                 machine.confirmed(),
                 doubt.isPresent(),
+                catchUp.isUnfinished(last),
                 gate.caughtUp(last),
                 gate.isUnvouched(),
                 leads && term == termAfter);
+    }
+
+    boolean isPartWayThroughCatchUp() {
+        return catchUp.isUnfinished(last());
+    }
+
+    long acknowledgedBy(Address follower) {
+        return transport.acknowledgedBy(follower);
     }
 
     boolean isCaughtUp() {
@@ -462,8 +475,9 @@ final class Replica implements AutoCloseable {
         return gate.mayVote(term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
     }
 
-    AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException, InterruptedException {
-        return request.getEntriesCount() == 0 ? appendNow(request) : inTurn(() -> appendNow(request));
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leaderCommit) throws IOException, InterruptedException {
+        LogPosition abreast = new LogPosition(request.getLeaderTerm(), leaderCommit);
+        return request.getEntriesCount() == 0 ? appendNow(request, abreast) : inTurn(() -> appendNow(request, abreast));
     }
 
     private interface Receipt<R> {
@@ -486,7 +500,7 @@ final class Replica implements AutoCloseable {
         }
     }
 
-    private AppendEntriesReplyProto appendNow(AppendEntriesRequestProto request)
+    private AppendEntriesReplyProto appendNow(AppendEntriesRequestProto request, LogPosition abreast)
             throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
@@ -505,7 +519,7 @@ final class Replica implements AutoCloseable {
                 .filter(theirs -> isOfAnotherHistory(request.getLeaderTerm(), theirs, applied))
                 .findFirst();
         if (foreign.isEmpty()) {
-            return server.appendEntries(request);
+            return write(request, abreast);
         }
         if (foreign.get().index() <= request.getLeaderCommit()) {
             throw abandon();
@@ -518,6 +532,20 @@ final class Replica implements AutoCloseable {
                 .setTerm(request.getLeaderTerm())
                 .setNextIndex(foreign.get().index() + 1)
                 .build();
+    }
+
+    private AppendEntriesReplyProto write(AppendEntriesRequestProto request, LogPosition abreast) throws IOException {
+        List<LogEntryProto> entries = request.getEntriesList();
+        if (!entries.isEmpty()) {
+            LogPosition end = LogPosition.of(TermIndex.valueOf(entries.getLast()));
+            catchUp.beforeWriting(last(), end, entries.size() > 1, abreast);
+        }
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (!entries.isEmpty()) {
+            catchUp.afterWriting(last());
+        }
+        catchUp.heard(last(), abreast);
+        return reply;
     }
 
     /**
@@ -539,11 +567,11 @@ final class Replica implements AutoCloseable {
     }
 
     /** The last chunk of an image is answered only after the image has been loaded. */
-    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
-        return inTurn(() -> installNow(request));
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, long leaderCommit) throws IOException, InterruptedException {
+        return inTurn(() -> installNow(request, new LogPosition(request.getLeaderTerm(), leaderCommit)));
     }
 
-    private InstallSnapshotReplyProto installNow(InstallSnapshotRequestProto request)
+    private InstallSnapshotReplyProto installNow(InstallSnapshotRequestProto request, LogPosition abreast)
             throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
             return InstallSnapshotReplyProto.newBuilder()
@@ -557,6 +585,7 @@ final class Replica implements AutoCloseable {
         if (isOfAnotherHistory(request.getLeaderTerm(), image, last())) {
             throw abandon();
         }
+        catchUp.beforeWriting(last(), image, false, abreast);
         cutLogThatContradicts(image, request);
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
@@ -564,6 +593,7 @@ final class Replica implements AutoCloseable {
             if (request.getSnapshotChunk().getDone() && !machine.awaitApplied(image, Deadline.after(LOAD_TIMEOUT))) {
                 throw new IOException("The image has not been loaded yet");
             }
+            catchUp.afterWriting(last());
         }
         return reply;
     }

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param voters the gateways according to its log; while one is being replaced, the old and the new together
  * @param confirmed its {@link ConfirmedMark}, which lies beyond the end of its log if that has been cut
  * @param doubted whether its log is known to be an old one
+ * @param partWay whether its log ends in the midst of a {@link CatchUp}
  * @param caughtUp whether it is known to remember everything that it has ever promised
  * @param unvouched see {@link VoterGate#isUnvouched}
  */
@@ -25,6 +26,7 @@ record ReplicaStatus(
         LogPosition last,
         LogPosition confirmed,
         boolean doubted,
+        boolean partWay,
         boolean caughtUp,
         boolean unvouched,
         boolean leader) {

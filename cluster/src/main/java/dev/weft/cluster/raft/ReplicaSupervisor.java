@@ -139,13 +139,18 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     /**
-     * The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside.
+     * The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside, and one
+     * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began.
      *
      * @return what the gateway was waiting for, if it was
      */
     Optional<String> prepareRecovery() throws IOException, InterruptedException {
         Replica replica = replica();
-        Optional<String> obstacle = whyNotAnswering().filter(_ -> replica.gate().isShut());
+        Optional<String> obstacle = replica.gate().isShut() ? whyNotAnswering() : Optional.empty();
+        if (replica.isPartWayThroughCatchUp() && replica.leader().isEmpty()) {
+            reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
+            replica = replica();
+        }
         Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
         if (longer.isPresent()) {
             reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
@@ -185,11 +190,11 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     /** A gateway may always raise its term. That deposes the leader, and the next one begins a lineage. */
     private RecoveryAnswer overrule(Replica replica, Timeline.Doubt doubt) throws InterruptedException {
-        // Otherwise another gateway has been told first, and this one has taken up its term.
-        if (Lineage.startOf(replica.term()) <= doubt.seenRevision()) {
-            termDue = Lineage.after(doubt.seenRevision(), Instant.now());
-            reopenAfter(replica, "an operator recovers its catalog", FolderChange.NONE);
+        if (Lineage.startOf(replica.term()) > doubt.seenRevision()) {
+            return RecoveryAnswer.NOT_WAITING;
         }
+        termDue = Lineage.after(doubt.seenRevision(), Instant.now());
+        reopenAfter(replica, "an operator recovers its catalog", FolderChange.NONE);
         return RecoveryAnswer.goesOn(doubt.reason());
     }
 

@@ -48,14 +48,14 @@ final class RejoinRuleTest {
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
                 .isEqualTo(new Bound(0, LogPosition.NONE, true));
         ReplicaStatus lostItsLog =
-                new ReplicaStatus(gateway(5), "ours", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false);
+                new ReplicaStatus(gateway(5), "ours", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), lostItsLog)).isInstanceOf(Wait.class);
     }
 
     @Test
     void aDiskOfAnotherClusterIsNotBelieved() {
         ReplicaStatus stranger = new ReplicaStatus(
-                gateway(5), "theirs", FIVE, 9, new LogPosition(9, 99), LogPosition.NONE, false, false, false, false);
+                gateway(5), "theirs", FIVE, 9, new LogPosition(9, 99), LogPosition.NONE, false, false, false, false, false);
         assertThat(decide(restarted(1, 3, 20), follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20), stranger))
                 .isEqualTo(new Bound(3, new LogPosition(3, 20), false));
         assertThat(decide(stranger, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
@@ -89,7 +89,7 @@ final class RejoinRuleTest {
     }
 
     private static ReplicaStatus wiped(int number) {
-        return new ReplicaStatus(gateway(number), "", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false);
+        return new ReplicaStatus(gateway(number), "", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
     }
 
     private static ReplicaStatus restarted(int number, long term, long index) {
@@ -100,7 +100,7 @@ final class RejoinRuleTest {
                 term,
                 new LogPosition(term, index),
                 LogPosition.NONE,
-                false,
+                false, false,
                 false, false,
                 false);
     }
@@ -113,13 +113,13 @@ final class RejoinRuleTest {
                 term,
                 new LogPosition(term, index),
                 LogPosition.NONE,
-                false,
+                false, false,
                 true, false,
                 false);
     }
 
     private static ReplicaStatus leader(int number, long term, long index) {
         return new ReplicaStatus(
-                gateway(number), "ours", FIVE, term, new LogPosition(term, index), LogPosition.NONE, false, true, false, true);
+                gateway(number), "ours", FIVE, term, new LogPosition(term, index), LogPosition.NONE, false, false, true, false, true);
     }
 }

@@ -1,5 +1,8 @@
 package dev.weft.cluster.raft;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import dev.weft.cluster.catalog.Lineage;
+import java.time.Instant;
 import static dev.weft.cluster.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,9 +72,9 @@ final class ReplicaTest {
 
     @Test
     void anEntryThatArrivesWhileAnotherAtItsIndexIsBeingSyncedIsWrittenBeforeItIsAcknowledged() throws Exception {
-        replica.append(entries(1, LogPosition.NONE, 1));
+        append(entries(1, LogPosition.NONE, 1));
         LogPosition common = new LogPosition(1, 0);
-        FutureTask<AppendEntriesReplyProto> older = new FutureTask<>(() -> replica.append(entries(1, common, 1)));
+        FutureTask<AppendEntriesReplyProto> older = new FutureTask<>(() -> append(entries(1, common, 1)));
         FutureTask<AppendEntriesReplyProto> newer = new FutureTask<>(() -> appendWithResends(entries(2, common, 2)));
         // Each sync of the log takes this lock.
         synchronized (folder) {
@@ -89,10 +92,10 @@ final class ReplicaTest {
 
     @Test
     void entriesThatAnImageContradictsAreNotKeptBeneathIt() throws Exception {
-        replica.append(entries(1, LogPosition.NONE, 10));
+        append(entries(1, LogPosition.NONE, 10));
         LogPosition committed = new LogPosition(2, 5);
-        assertThat(replica.install(image(committed)).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
-        assertThat(replica.append(entries(2, committed, 1)).getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(install(image(committed)).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(append(entries(2, committed, 1)).getResult()).isEqualTo(AppendResult.SUCCESS);
         assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 6));
 
         // A start that finds the image damaged falls back on the log, and a leader sends its log to others.
@@ -104,9 +107,41 @@ final class ReplicaTest {
 
     @Test
     void entriesThatFollowAnImageAreKept() throws Exception {
-        replica.append(entries(1, LogPosition.NONE, 10));
-        assertThat(replica.install(image(new LogPosition(1, 5))).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        append(entries(1, LogPosition.NONE, 10));
+        assertThat(install(image(new LogPosition(1, 5))).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
         assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 9));
+    }
+
+    @Test
+    void aHistoryIsGivenUpOnlyForAnEntryOfARecoveryThatIsCommitted() throws Exception {
+        append(entries(1, LogPosition.NONE, 10).toBuilder().setLeaderCommit(9).build());
+        await("the entries to be applied", () -> replica.applied().index() == 9);
+        long recoveredTerm = Lineage.after(1, Instant.now()) + 1;
+        AppendEntriesRequestProto opening = entries(recoveredTerm, new LogPosition(1, 4), 1);
+
+        AppendEntriesReplyProto reply = append(opening.toBuilder().setLeaderCommit(4).build());
+        assertThat(reply.getResult()).isEqualTo(AppendResult.INCONSISTENCY);
+        assertThat(reply.getNextIndex()).as("where the leader, whose log ends at 5, goes on").isEqualTo(6);
+        assertThat(replica.whyStopped()).isEmpty();
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 9));
+
+        AppendEntriesRequestProto heartbeat = entries(recoveredTerm, new LogPosition(recoveredTerm, 5), 0);
+        assertThatThrownBy(() -> append(heartbeat.toBuilder().setLeaderCommit(5).build()))
+                .hasMessageContaining("sets its history aside");
+        assertThat(replica.isAbandoned()).isTrue();
+    }
+
+    @Test
+    void aCatchUpIsUnfinishedUntilTheLogHasAllThatTheLeaderHadCommittedByItsLastMessage() throws Exception {
+        append(entries(1, LogPosition.NONE, 3));
+        replica.append(entries(1, new LogPosition(1, 2), 3), 7);
+        replica.append(entries(1, new LogPosition(1, 5), 3), 9);
+        assertThat(replica.isPartWayThroughCatchUp()).isTrue();
+        assertThat(new CatchUp(folder).isUnfinished(replica.last())).as("after a restart").isTrue();
+
+        replica.append(entries(1, new LogPosition(1, 8), 1), 9);
+        assertThat(replica.isPartWayThroughCatchUp()).isFalse();
+        assertThat(folder.catchUpGoal()).isEqualTo(LogPosition.NONE);
     }
 
     @Test
@@ -123,6 +158,14 @@ final class ReplicaTest {
         }
     }
 
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException, InterruptedException {
+        return replica.append(request, request.getLeaderCommit());
+    }
+
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
+        return replica.install(request, request.getSnapshotChunk().getTermIndex().getIndex());
+    }
+
     private QuorumCaller caller(String clusterId) {
         return new QuorumCaller(self, () -> clusterId, rpc, new Incarnations(root.resolve(clusterId + ".json")));
     }
@@ -130,7 +173,7 @@ final class ReplicaTest {
     private AppendEntriesReplyProto appendWithResends(AppendEntriesRequestProto request) throws InterruptedException {
         for (int resendsLeft = 30; ; resendsLeft--) {
             try {
-                return replica.append(request);
+                return append(request);
             } catch (IOException e) {
                 assertThat(resendsLeft).as(e.toString()).isPositive();
             }

@@ -1,5 +1,6 @@
 package dev.weft.store.maintenance;
 
+import static java.util.stream.Collectors.toMap;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Catalog;
@@ -20,7 +21,8 @@ import java.util.concurrent.Executor;
  * <p>A catalog names only files of leases that had begun by its revision. So while a gateway is down, the files of
  * earlier leases are kept, and later ones, such as the checkpoints of a job, are collected as usual. One that runs but
  * stays behind for the grace period, as with a failed disk, counts as down. Nothing is stored:
- * a new leader takes its own first revision for the bound, which keeps more.
+ * a new leader takes its own first revision for the bound, which keeps more. No recovery goes on from a revision that a
+ * returning gateway has only passed through, so those need no files.
  */
 final class LaggingGateways {
     private static final Endpoint<Long, Boolean> HAS_REACHED =
@@ -33,6 +35,9 @@ final class LaggingGateways {
 
     /** For each gateway that is down or behind, a revision that its catalog is taken not to have passed. */
     private Map<String, Long> bounds = Map.of();
+
+    /** How far each gateway's log had come in the last round. It may grow although the gateway is taken for down. */
+    private Map<String, Long> progress = Map.of();
 
     LaggingGateways(ClusterNode cluster, Executor executor, Duration grace) {
         this.cluster = cluster;
@@ -70,13 +75,17 @@ final class LaggingGateways {
         List<String> running =
                 alive.stream().map(Member::id).filter(lagging::contains).toList();
         Set<String> stuck = lag.overdue(running);
+        Map<String, Long> progressNow = others.stream()
+                .collect(toMap(Member::id, gateway -> cluster.catalog().progressOf(gateway.address())));
         Map<String, Long> next = new HashMap<>();
         for (String id : lagging) {
-            // One that is catching up may stop at any revision on its way.
-            boolean catchingUp = running.contains(id) && !stuck.contains(id);
+            // One that is catching up may be abreast, and then stop, at any revision from now on.
+            boolean catchingUp = (running.contains(id) && !stuck.contains(id))
+                    || !progressNow.get(id).equals(progress.get(id));
             next.put(id, catchingUp ? snapshot.revision() : bounds.getOrDefault(id, snapshot.revision()));
         }
         bounds = next;
+        progress = progressNow;
         return next.values().stream().max(Long::compare).orElse(0L);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.store.node;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -481,6 +482,30 @@ final class StoreNodeTest {
 
         assertThat(copiesOf(earlier)).hasSize(2);
         assertThat(copiesOf(later)).isEmpty();
+    }
+
+    /** The gateway comes back for long enough to be sent the log, but is never heard from. */
+    @Test
+    void aGatewayThatIsTakenForDownKeepsTheFilesOfTheLogThatItWasSent() throws IOException {
+        AtomicLong progress = new AtomicLong();
+        ClusterNode leader = cluster.addNode();
+        Catalog catalog = overriding(Catalog.class, leader.catalog(), "progressOf", progress::get);
+        nodes.add(open(overriding(ClusterNode.class, leader, "catalog", () -> catalog)));
+        start(1);
+        cluster.start(new Member(
+                "silent", new Address("127.0.0.1", 9), "silent", "default", true, false, 1, 1, Member.State.ACTIVE));
+        runMaintenanceBeyondTheGracePeriod();
+
+        FileRef named = commit("sent", CopyPlacement.table());
+        progress.incrementAndGet();
+        drop("sent");
+        runMaintenance();
+        FileRef unnamed = commit("never sent", CopyPlacement.table());
+        drop("never sent");
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(copiesOf(named)).hasSize(2);
+        assertThat(copiesOf(unnamed)).isEmpty();
     }
 
     @Test

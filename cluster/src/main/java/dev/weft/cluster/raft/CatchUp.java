@@ -1,0 +1,69 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Makes a follower's catching up count, for a recovery, only once it is whole. While a gateway is away, the cluster keeps
+ * the files that its catalog names, but not those of the revisions that it will pass through on its way back. So before it
+ * takes a step that may end at one of those, it keeps its folder as it is, until it is abreast of a leader again.
+ *
+ * <p>A log is <i>abreast</i> once it reaches the leader's commit and has an entry of the leader's term. No entry is
+ * committed with this gateway's help before that, so to go back gives up nothing that it has promised.
+ */
+final class CatchUp {
+    /** Less than the silence after which a gateway counts as down, and the collector stops waiting for it. */
+    private static final Duration RECENT = Duration.ofSeconds(3);
+
+    private final CatalogFolder folder;
+    private volatile Deadline abreastUntil = Deadline.after(Duration.ZERO);
+
+    /** What the log must reach before the kept folder is of no more use, or {@link LogPosition#NONE} if none is kept. */
+    private volatile LogPosition goal;
+
+    CatchUp(CatalogFolder folder) throws IOException {
+        this.folder = folder;
+        this.goal = folder.catchUpGoal();
+    }
+
+    boolean isUnfinished(LogPosition last) {
+        return !last.reaches(goal);
+    }
+
+    /**
+     * Is called before a leader's entries or image are written, for one message at a time.
+     *
+     * @param end where the message ends
+     * @param divisible whether a crash could leave only a part of it
+     */
+    void beforeWriting(LogPosition last, LogPosition end, boolean divisible, LogPosition abreast) throws IOException {
+        if (isUnfinished(last)) {
+            if (!goal.reaches(abreast)) {
+                folder.setCatchUpGoal(abreast);
+                goal = abreast;
+            }
+            return;
+        }
+        boolean mayStopShort = !end.reaches(abreast) || (divisible && abreastUntil.passed());
+        // Any part of the history is better than an empty disk.
+        if (mayStopShort && !last.reaches(abreast) && !last.equals(LogPosition.NONE)) {
+            folder.keepForCatchUp(abreast);
+            goal = abreast;
+        }
+    }
+
+    void afterWriting(LogPosition last) throws IOException {
+        if (!goal.equals(LogPosition.NONE) && !isUnfinished(last)) {
+            folder.endCatchUp();
+            goal = LogPosition.NONE;
+        }
+    }
+
+    /** Is called after every message of a leader, with or without entries. */
+    void heard(LogPosition last, LogPosition abreast) {
+        if (last.reaches(abreast)) {
+            abreastUntil = Deadline.after(RECENT);
+        }
+    }
+}
