@@ -19,7 +19,7 @@ long_parts=(HostileClientsTest acceptance-commands acceptance-tables acceptance-
     TroubledNodesTest FeedFaultsTest SmallNodesTest MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
-slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
+slow_unit_tests=(FailedStepsTest GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
     TrainingSimulationTest RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest
     MatrixFunctionsTest StandardNetworkTest GradientTest CuttersTest FramesTest)
 

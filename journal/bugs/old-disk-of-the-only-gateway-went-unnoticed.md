@@ -10,9 +10,9 @@
 
 **Cause.** Nothing compared the workers' revisions with the gateway's.
 
-**Fix.** Each worker is a `Witness`: it remembers, also on its disk, the latest revision that it was shown and by which process. A gateway that hears of one from an earlier process beyond what it found at its start answers nothing more, also after a restart, until `weft recover` begins a lineage or the newer disk is back.
-The cousin was a worker that comes only after the catalog has counted past its revision. It still stops the gateway, [unless that has been restarted since](late-witness-of-an-old-disk-is-not-believed.md). Old disks under most of several gateways [still go unnoticed](old-disks-under-most-gateways-go-unnoticed.md).
+**Fix.** Each worker is a `Witness`: it remembers, also on its disk, the latest state that it was shown. A gateway whose catalog lacks that state answers nothing more, also after a restart, until `weft recover` begins a lineage or the newer disk is back.
+The first rule compared revisions with what the gateway's process had found at its start. It missed [a worker that came after another restart](late-witness-of-an-old-disk-is-not-believed.md), and was replaced by [one that also serves several gateways](old-disks-under-most-gateways-go-unnoticed.md).
 
 **Cost.** The only gateway waits at its start until its workers have spoken, for five seconds at most. Each of them makes two more calls a second, and writes `cluster/seen.json` at most every two seconds.
 
-**Second look.** No false alarm was found by reading, after a restart, a recovery, accepted damage or an upgrade. The two gaps above were forced in tests, and are now open bugs.
+**Second look.** No false alarm was found by reading, after a restart, a recovery, accepted damage or an upgrade. The two gaps of the first rule were forced in tests, and then fixed.

@@ -1,16 +1,23 @@
-# Old disks under most of several gateways go unnoticed, although a running worker knows better
+# Old disks under most of several gateways went unnoticed, although a running worker knew better
 
 - **Area:** catalog
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `CatalogRecoveryTest.gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter`
-- **Known issue:** If most of three or five gateways are put back to old copies of their disks, they serve the old catalog without a warning, and the changes since are lost. Put back the disk of only one gateway at a time, and let it catch up.
+- **Test:** `CatalogRecoveryTest.gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter`, `CatalogRecoveryTest.aDoubtBindsLaterLeadersAndIsOverruledByTheGatewaysThatRun`, `TimelineTest.anOldDiskLacksAllThatFollowedItHoweverFarItCountsOn`
 
 **How it showed.** All three gateways were put back while a worker ran on. They answered from the old catalog.
 
-**Cause.** Gateways vouch only for each other. Workers are [witnesses](old-disk-of-the-only-gateway-went-unnoticed.md) only for a cluster's single gateway.
+**Cause.** Gateways vouched only for each other. Workers were [witnesses](old-disk-of-the-only-gateway-went-unnoticed.md) only for a single gateway, by a rule about what one process had found on its disk.
 
-**Fix.** None was attempted. The lost changes cannot be brought back, but the gateways could stop and say so. The single gateway's rule does not carry over: it compares a revision with what one process found on its disk, and one of several may rightly start behind. The leader would have to judge, and the doubt would have to bind all gateways.
+**Fix.** One rule now serves one gateway and many. Each leader commits a random mark before its first change, so a revision and the mark then in force name one state of one history. Workers remember the newest such pair, and keep telling the leader.
+If a linearizable read lacks it, the leader commits a doubt, which stops every gateway and outlasts restarts. `weft recover` raises the gateways' term into a new lineage, in which the doubt and all earlier sightings no longer count.
+A leader whose majority includes a gateway that started with no working majority hears the workers before it answers.
 
-**Cost.** None.
+A sound cluster is not stopped, for these reasons. Workers are shown only committed states. A leader judges only after a majority has confirmed its lead and it has applied its last commit, so a replaced or slow one convicts nobody.
+Every recovery and accepted damage begins a lineage. The worker's file is checked against its cluster's id, so a restored cluster, or a folder that has changed clusters, is not judged. Folders of older releases have no such file. A sighting older than the oldest mark is let pass.
+
+What remains cannot be known: changes that no worker has seen (a worker learns of a change within about half a second, and saves that within two more), clusters without workers, and workers that were away for 256 leaders.
+
+**Cost.** Each leader makes one more commit before its first change. Gateways that start together wait for their workers, for five seconds at most. Every worker makes two more calls a second, and joins only after the leader has heard it.
+The catalog gains the keys `cluster/reign/*` and `cluster/doubt`, which backups leave out. A gateway's status gains a field.

@@ -11,8 +11,8 @@
 **Cause.** The collector went by the newest catalog alone.
 
 **Fix.** Each round asks the gateways whether they have its revision. While one that runs has not, nothing is deleted, [for up to a minute](stuck-gateway-stopped-all-collection.md). While one is down, all files of leases that had begun by then are kept, which covers dropped tables and models' versions too. Later files are collected as usual, so a job does not fill the disks. That ends when the gateway is back, replaced or drained, and `weft status` says so.
-[One moment is not covered](recovery-from-a-half-caught-up-gateway-lacks-files.md): a gateway that returns, and loses all the others while it is still catching up, may stop at a revision whose newer files are gone. Nor are files kept for an old copy of a disk, or for accepted damage.
+A gateway that loses all the others while it is catching up [goes back to where it began](recovery-from-a-half-caught-up-gateway-lacks-files.md). No files are kept for an old copy of a disk, or for accepted damage.
 
 **Cost.** Dropping an older table frees nothing while a gateway is down, and a new leader keeps all that is older than itself. Each round makes one more call to each gateway.
 
-**Second look.** The moment that is not covered was forced in a test, and is now an open bug.
+**Second look.** That last case was not covered at first. It was forced in a test, and then fixed.

@@ -12,6 +12,6 @@
 
 **Fix.** One that has been behind for a minute counts as down: the files from before then are kept, and later ones are collected.
 
-**Cost.** A gateway that needs over a minute to catch up is exposed like one that returns: if it loses all the others on its way, it may name files that are gone.
+**Cost.** A gateway that needs over a minute to catch up is treated [like one that returns](recovery-from-a-half-caught-up-gateway-lacks-files.md).
 
 **Second look.** By reading, a gateway that becomes stuck keeps the last bound that it had while it was catching up, and a new leader starts from a later one, which only keeps more. Nothing was found beyond the cost above.

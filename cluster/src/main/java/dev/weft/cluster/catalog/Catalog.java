@@ -111,6 +111,11 @@ public interface Catalog {
      */
     boolean isLeader();
 
+    /** On a gateway that takes part in the catalog, how many gateways have a vote. Elsewhere it is zero. */
+    default int voterCount() {
+        return 0;
+    }
+
     /** On the leader, a number that changes whenever another gateway's copy has grown, whatever else is heard of it. */
     default long progressOf(Address gateway) {
         return 0;

@@ -56,6 +56,11 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
+    public long gatewaySeats() {
+        return Math.max(Membership.super.gatewaySeats(), catalog.voterCount());
+    }
+
+    @Override
     public boolean isAlive(String id) {
         return member(id).isPresent() && (id.equals(asStarted.id()) || !liveness.isDown(id));
     }

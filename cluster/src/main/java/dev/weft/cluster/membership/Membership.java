@@ -80,6 +80,11 @@ public interface Membership {
      */
     void removeIf(String id, Predicate<Snapshot> condition);
 
+    /** How many gateways the cluster should have. One that was drained leaves its seat vacant until it is replaced. */
+    default long gatewaySeats() {
+        return members().stream().filter(Member::gateway).count();
+    }
+
     /** Whether no member is down, so that a failure is hardly for lack of one. */
     default boolean areAllAlive() {
         return alive().size() == members().size();

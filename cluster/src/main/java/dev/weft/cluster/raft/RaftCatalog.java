@@ -445,6 +445,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public int voterCount() {
+        return supervisor.voterCount();
+    }
+
+    @Override
     public long progressOf(Address gateway) {
         return replica().acknowledgedBy(gateway);
     }

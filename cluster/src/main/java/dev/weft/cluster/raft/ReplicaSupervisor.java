@@ -111,6 +111,10 @@ final class ReplicaSupervisor implements AutoCloseable {
         return running().flatMap(now -> now.replica.leader());
     }
 
+    int voterCount() {
+        return running().map(now -> now.replica.voters().current().size()).orElse(0);
+    }
+
     boolean leads() {
         return leads;
     }

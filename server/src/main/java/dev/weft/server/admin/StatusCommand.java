@@ -74,10 +74,12 @@ public final class StatusCommand implements Callable<Integer> {
         List<List<Object>> rows = new ArrayList<>();
         List<String> troubles = new ArrayList<>();
         int up = 0;
-
+        int gateways = 0;
+        long seats = 0;
         while (nodes.next()) {
             up += nodes.getBoolean("serving") ? 1 : 0;
-
+            gateways += nodes.getBoolean("gateway") ? 1 : 0;
+            seats = Math.max(seats, nodes.getLong("gateway_seats"));
             rows.add(describe(nodes));
             if (nodes.getBoolean("gateway")
                     && !nodes.getBoolean("serving")
@@ -90,6 +92,10 @@ public final class StatusCommand implements Callable<Integer> {
                 troubles.add("Work avoids %s, because %s."
                         .formatted(nodes.getString("address"), nodes.getString("trouble")));
             }
+        }
+        if (gateways < seats) {
+            troubles.add("Only %d of the %d gateways' seats are taken. Start a new gateway in the place of each that was drained."
+                    .formatted(gateways, seats));
         }
         new AlignedTable(NODE_COLUMNS, rows).print(out);
         out.printf("%n%d of %d nodes are up. %s%n", up, rows.size(), copies.summary());

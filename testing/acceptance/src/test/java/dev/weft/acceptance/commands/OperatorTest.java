@@ -86,6 +86,10 @@ final class OperatorTest {
             cluster.weft("drain", "node-2").orThrow();
             assertThat(sql.column("SELECT machine FROM system.nodes")).containsExactlyInAnyOrder("node-0", "node-1");
             assertThat(sql.longValue("SELECT n FROM numbers")).isEqualTo(42);
+            Await.until("status shows the vacancy", () -> {
+                Command status = cluster.weft("status");
+                return status.out().contains("Only 2 of the 3 gateways' seats are taken") && status.exitCode() == 1;
+            });
         }
     }
 

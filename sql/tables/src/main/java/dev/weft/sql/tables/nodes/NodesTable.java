@@ -45,7 +45,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("stored_bytes", BIGINT),
             new ColumnMetadata("free_bytes", BIGINT),
             new ColumnMetadata("missing_copies", BIGINT),
-            new ColumnMetadata("trouble", VARCHAR));
+            new ColumnMetadata("trouble", VARCHAR),
+ new ColumnMetadata("gateway_seats", BIGINT));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -132,7 +133,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)),
                 NodeTrouble.of(membership, member.id())
                         .map(NodeTrouble::description)
-                        .orElse(null));
+                        .orElse(null),
+                member.gateway() ? membership.gatewaySeats() : null);
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */
