@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import dev.weft.cluster.catalog.Lineage;
 import org.junit.jupiter.params.provider.CsvSource;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
@@ -165,6 +166,32 @@ final class CatalogRecoveryTest {
         assertThat(cluster.get(0, "key")).contains("caught up with");
         assertThat(CatalogFiles.of(cluster, 2).root().resolve("before-catch-up"))
                 .doesNotExist();
+    }
+
+    /** Within one minute, both recoveries choose the same lineage at first. */
+    @Test
+    void aRecoveryThatLosesAnEarlierOneEndsInALineageOfItsOwn() throws IOException {
+        start(3, 1);
+        cluster.stop(2);
+        cluster.backUp(2);
+        recoverFromTheThirdGateway();
+        cluster.count(0, 30);
+        long lost = cluster.catalog(0).latest().revision();
+        await("the worker to see it", () -> cluster.catalog(3).latest().revision() >= lost);
+
+        cluster.stop(2);
+        cluster.restore(2);
+        recoverFromTheThirdGateway();
+        assertThat(cluster.get(3, "count")).isEmpty();
+        assertThat(Lineage.startOf(cluster.catalog(0).latest().revision())).isGreaterThan(lost);
+    }
+
+    private void recoverFromTheThirdGateway() throws IOException {
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.launch(0, 1, 2);
+        cluster.recover();
     }
 
     @Test
