@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 253, 234 are fixed and 19 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 255, 240 are fixed and 15 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -16,15 +16,16 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
 | LOSS | [A follower with a slow disk acknowledged a new leader's entries without writing them](follower-acknowledged-entries-it-never-wrote.md) |  | fixed |
-| LOSS | [A worker that knows of the only gateway's lost changes is not believed once that gateway has restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | **open** |
+| LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
 | LOSS | [The folder of the catalog's log was not synced after a segment or a term was saved](log-folder-was-not-synced.md) |  | fixed |
 | LOSS | [After a single gateway was put back to an old disk, what it confirmed afterwards was lost too](old-disk-of-the-only-gateway-went-unnoticed.md) | B17 | fixed |
-| LOSS | [Old disks under most of several gateways go unnoticed, although a running worker knows better](old-disks-under-most-gateways-go-unnoticed.md) |  | **open** |
+| LOSS | [Old disks under most of several gateways went unnoticed, although a running worker knew better](old-disks-under-most-gateways-go-unnoticed.md) |  | fixed |
 | LOSS | [An older release opened a newer one's folders, and deleted its tagged versions](older-release-deleted-tagged-versions.md) | J2 | fixed |
 | LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
 | LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
-| LOSS | [A recovery from a gateway that was still catching up may name files that are gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | **open** |
+| LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
 | LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
+| LOSS | [A recovery that lost an earlier one could use its revisions again, and nobody noticed](two-recoveries-could-share-a-lineage.md) |  | fixed |
 | WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
@@ -34,7 +35,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A gateway that could not save its term never called another election](election-died-on-a-failed-write.md) | B2 | fixed |
 | HANG | [One failed write to the catalog's log stopped the catalog until someone restarted it](failed-log-write-stopped-the-catalog.md) | B1, H9 | fixed |
 | HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
-| HANG | [Several gateways cannot all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | **open** |
+| HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
 | HANG | [A flipped bit in the leader's image kept a replaced gateway out](rotten-image-kept-a-gateway-out.md) | B13 | fixed |
@@ -46,6 +47,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
 | PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
+| PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
 | PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |

@@ -1,16 +1,16 @@
-# Several gateways cannot all change their addresses at once
+# Several gateways could not all change their addresses at once
 
 - **Area:** catalog
 - **Class:** HANG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `CatalogRecoveryTest.allGatewaysMoveToOtherAddressesAtOnce`
-- **Known issue:** Three or five gateways that are all given new addresses at once wait for their old ones, and `weft recover` fails. Nothing is lost: give them their old addresses back, and move one at a time.
+- **Test:** `CatalogRecoveryTest.allGatewaysMoveToOtherAddressesAtOnce`, `RejoinRuleTest.gatewaysThatHaveMovedGoOnOnlyIfAllAnswerAndMostHaveTheirDisksAndNoOldOneRuns`
 
-**How it showed.** It is the cousin of [the only gateway's move](only-gateway-could-not-move.md). A folder may move to another address, but these name the addresses that they wait for, and never serve.
+**How it showed.** It is the cousin of [the only gateway's move](only-gateway-could-not-move.md). A folder may move to another address, but these named the addresses that they waited for, and never served.
 
-**Cause.** Voters are addresses, and only a leader can change them. A recovery needs a majority of the old ones.
+**Cause.** Voters are addresses, and only a leader could change them. A recovery needed a majority of the old ones.
 
-**Fix.** None was attempted. The single gateway appends an entry that names itself. Several would first have to agree on whose log goes on, at addresses that no log knows.
+**Fix.** `weft recover` now moves them. Every new gateway must answer, no old address may, and a majority must have their disks, so the newest of their logs has every commit. That gateway appends an entry that names the new voters, in a new lineage.
+The others cannot vote by logs that do not name them. Once they see that entry, they move their logs to `cluster/abandoned-*`, and are filled afresh. Each step can be repeated, and none deletes anything.
 
-**Cost.** None.
+**Cost.** Until the others are filled, one gateway has the only log in use.

@@ -14,4 +14,4 @@
 
 **Cost.** `weft recover` exits with 1 when no gateway was waiting, and waits up to 20 s for one that is silent. Its calls have changed.
 
-**Second look.** The check of the cluster's id now has a test, for votes, entries, images and handovers, and holds. The test was not run without the check.
+**Second look.** The check of the cluster's id now has a test, for votes, entries, images and handovers, and holds. The test fails without the check.

@@ -1,6 +1,7 @@
 package dev.weft.cluster;
 
 import static dev.weft.cluster.raft.RaftCatalog.CLUSTER_KEY;
+
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;

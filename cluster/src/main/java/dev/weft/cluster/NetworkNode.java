@@ -133,7 +133,12 @@ final class NetworkNode implements ClusterNode {
 
     private Witness startWitness(Path file, Catalog remote) {
         Witness witness = new Witness(
-                file, this::gateways, rpc, identity::clusterId, identity.nodeId(), () -> remote.latest().revision());
+                file,
+                this::gateways,
+                rpc,
+                identity::clusterId,
+                identity.nodeId(),
+                () -> remote.latest().revision());
         parts.register(witness::close);
         return witness;
     }

@@ -1,7 +1,5 @@
 package dev.weft.cluster;
 
-import dev.weft.cluster.catalog.Lineage;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Removals;
@@ -16,6 +15,7 @@ import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code weft recover} does and refuses, and gateways that are absent, old, moved or drained. */
@@ -121,25 +122,28 @@ final class CatalogRecoveryTest {
             cluster.stop(2);
         }
         cluster.put(0, "key", "passing");
-        // One message carries 2 MB, and the log's start is dropped after the first image.
-        int fillers = sent.equals("image") ? 100 : 6;
-        IntStream.range(0, fillers).forEach(_ -> cluster.put(0, "filler", "x".repeat(5_000_000 / fillers)));
-        await(
-                "the logs' starts to be dropped",
-                () -> !sent.equals("image")
-                        || IntStream.of(0, 1)
-                                .allMatch(gateway -> CatalogFiles.of(cluster, gateway)
+        if (sent.equals("image")) {
+            await("the logs' starts to be dropped", () -> {
+                cluster.put(0, "filler", "x".repeat(70_000));
+                return IntStream.of(0, 1)
+                        .allMatch(gateway -> CatalogFiles.of(cluster, gateway)
                                         .named("log_0-.*")
-                                        .isEmpty()));
+                                        .isEmpty()
+                                && !CatalogFiles.of(cluster, gateway).images().isEmpty());
+            });
+        } else {
+            // One message carries 2 MB.
+            IntStream.range(0, 4).forEach(_ -> cluster.put(0, "filler", "x".repeat(800_000)));
+        }
         cluster.put(0, "key", "never sent");
-        cluster.withhold((to, entries) -> to == 2 && entries.contains("never sent"));
+        BooleanSupplier partHasArrived = () -> !files.images().isEmpty() || files.logHolds("passing");
+        // Until then a new leader must be told that its newest entries come too early.
+        cluster.withhold((to, entries) -> to == 2 && entries.contains("never sent") && partHasArrived.getAsBoolean());
         cluster.heal();
         if (absence.equals("restarted")) {
             cluster.launch(2);
         }
-        await(
-                "a part of the history to arrive",
-                () -> sent.equals("image") ? !files.images().isEmpty() : files.logHolds("passing"));
+        await("a part of the history to arrive", partHasArrived);
 
         cluster.stop(0, 1);
         cluster.wipe(0);
@@ -361,7 +365,8 @@ final class CatalogRecoveryTest {
             succeeds(() -> assertThat(catalog.snapshot("key").get("key", String.class))
                     .as("what the gateways answer")
                     .contains("forgotten"));
-            return IntStream.range(0, 3).allMatch(gateway -> CatalogFiles.of(cluster, gateway).logHolds("cluster/doubt"));
+            return IntStream.range(0, 3)
+                    .allMatch(gateway -> CatalogFiles.of(cluster, gateway).logHolds("cluster/doubt"));
         });
         assertThat(cluster.recover()).anyMatch(line -> line.contains("put back to old disks"));
         assertThat(cluster.get(3, "key")).contains("first");
@@ -404,19 +409,29 @@ final class CatalogRecoveryTest {
         assertThat(cluster.get(3, "key")).contains("first");
     }
 
+    /** One of them is behind, and the recovery waits for the last, which may be the only one with the newest log. */
     @Test
-    @KnownBug(value = "gateways-cannot-all-move-at-once", failsWith = "Nothing was recovered")
     void allGatewaysMoveToOtherAddressesAtOnce() throws IOException {
         start(3, 0);
-        cluster.stop(0, 1, 2);
+        cluster.stop(2);
+        cluster.put(0, "key", "newest");
+        cluster.stop(0, 1);
         for (int gateway = 0; gateway < 3; gateway++) {
             Files.move(cluster.directory(gateway), cluster.directory(gateway + 3));
         }
         cluster.nameGateways(3, 4, 5);
-        cluster.launch(3, 4, 5);
+        cluster.launch(4, 5);
         await("the gateways to wait", () -> cluster.recoveryFailure().contains("there is no answer from"));
-        CatalogRecovery.force(cluster.gateways(), TestCluster.SECRET, true);
-        assertThat(cluster.get(3, "key")).contains("first");
+
+        cluster.launch(3);
+        cluster.recover();
+        assertThat(cluster.get(5, "key")).contains("newest");
+        cluster.stop(3, 4, 5);
+        cluster.start(3, 4, 5);
+        cluster.put(3, "key", "later");
+        assertThat(cluster.node(3).membership().members())
+                .extracting(Member::address)
+                .containsExactlyInAnyOrderElementsOf(cluster.gateways());
     }
 
     private void drain(String dead, int through) {

@@ -39,7 +39,8 @@ final class FailedStepsTest {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int gateways : new int[] {1, 3}) {
                 for (int share = 0; share < SHARES; share++) {
-                    var life = (Callable<?>) constructor.newInstance(root.resolve(gateways + "-" + share), gateways, share);
+                    var life = (Callable<?>)
+                            constructor.newInstance(root.resolve(gateways + "-" + share), gateways, share);
                     lives.add(threads.submit(() -> {
                         Thread.currentThread().setContextClassLoader(loader);
                         return life.call();
@@ -126,7 +127,8 @@ final class FailedStepsTest {
             int leader = cluster.awaitLeaderAmong(all);
             Catalog catalog = cluster.catalog(leader);
             cluster.isolate(leader);
-            succeeds(() -> catalog.commit(Transaction.on(catalog.latest()).put("never", 1).build()));
+            succeeds(() -> catalog.commit(
+                    Transaction.on(catalog.latest()).put("never", 1).build()));
             cluster.put((leader + 1) % 3, "instead", "of it");
             cluster.heal();
             assertNothingIsLost();
@@ -135,19 +137,24 @@ final class FailedStepsTest {
         private void confirm(int changes, int padding) {
             for (int change = 0; change < changes; change++) {
                 String key = "confirmed/" + confirmed;
-                await("a commit", () -> succeeds(() -> cluster.catalog(0)
-                        .update(snapshot -> Transaction.on(snapshot)
-                                .put(key, true)
-                                .put("padding", "x".repeat(padding))
-                                .build())));
+                await(
+                        "a commit",
+                        () -> succeeds(() -> cluster.catalog(0)
+                                .update(snapshot -> Transaction.on(snapshot)
+                                        .put(key, true)
+                                        .put("padding", "x".repeat(padding))
+                                        .build())));
                 confirmed++;
             }
         }
 
         private void assertNothingIsLost() {
             for (int gateway : all) {
-                await("a read on gateway " + gateway, () -> succeeds(() ->
-                        assertThat(cluster.catalog(gateway).snapshot().scan("confirmed/")).hasSize(confirmed)));
+                await(
+                        "a read on gateway " + gateway,
+                        () -> succeeds(() -> assertThat(
+                                        cluster.catalog(gateway).snapshot().scan("confirmed/"))
+                                .hasSize(confirmed)));
             }
         }
     }

@@ -18,9 +18,9 @@ import java.util.regex.Pattern;
  * a file. Ratis makes its own paths, so no file system can be put under it.
  */
 final class SteppingLoader extends ClassLoader {
-    /** The ports are handed out by one copy of their class. */
-    private static final Pattern RELOADED =
-            Pattern.compile("org\\.apache\\.ratis\\.(?!thirdparty|proto\\.).*|dev\\.weft\\.cluster\\.(?!TestPorts).*");
+    /** The ports and their addresses are handed out by one copy of their classes. */
+    private static final Pattern RELOADED = Pattern.compile(
+            "org\\.apache\\.ratis\\.(?!thirdparty|proto\\.).*|dev\\.weft\\.cluster\\.(?!TestPorts|rpc\\.Address$).*");
 
     private static final Pattern STEP = Pattern.compile("java/nio/channels/FileChannel\\.(open|write|force|truncate)"
             + "|java/nio/file/Files\\.(move|delete|deleteIfExists|createDirectories|newOutputStream)"
@@ -55,8 +55,9 @@ final class SteppingLoader extends ClassLoader {
     }
 
     private byte[] withSteps(byte[] original) {
-        ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.defaultResolver().orElse(ClassHierarchyResolver.ofResourceParsing(getParent()))));
+        ClassFile files =
+                ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.defaultResolver()
+                        .orElse(ClassHierarchyResolver.ofResourceParsing(getParent()))));
         ClassTransform addSteps = ClassTransform.transformingMethodBodies(
                 method -> method.code().stream()
                         .flatMap(code -> code.elementStream())

@@ -282,7 +282,8 @@ public final class TestCluster implements AutoCloseable {
         public <Q, R> RpcMessage<R> exchange(
                 Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
             int other = peer.address().port() - ports.first();
-            boolean dropped = endpoint.name().equals("raft.append") && withheld.test(other, new String(request.data().array(), ISO_8859_1));
+            boolean dropped = endpoint.name().equals("raft.append")
+                    && withheld.test(other, new String(request.data().array(), ISO_8859_1));
             if (!dropped && !blocked.test(self, other)) {
                 RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
                 if (endpoint.name().equals("raft.vote") && !isPreVote(request)) {

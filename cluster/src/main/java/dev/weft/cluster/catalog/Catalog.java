@@ -1,8 +1,8 @@
 package dev.weft.cluster.catalog;
 
-import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;

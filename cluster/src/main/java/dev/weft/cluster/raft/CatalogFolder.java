@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
@@ -140,20 +142,22 @@ final class CatalogFolder {
     }
 
     /**
-     * Lets a cluster's only gateway go on with the history that it has, at the address that it has. One entry does both:
-     * it names the gateway as the only voter, in the first term of a new {@link Lineage}.
+     * Lets the cluster go on with this history, at the addresses that its gateways now have. One entry does both: it names
+     * the voters, in the first term of a {@link Lineage} after all that this gateway or the given term is in.
      */
-    void beginLineage(Address self) throws IOException {
+    void beginLineage(Collection<Address> voters, long knownTerm) throws IOException {
         FolderSurvey survey = survey();
         mend(survey, 0);
         Files.deleteIfExists(votersFile);
         LogSegmentFile.write(
                 logs,
                 LogEntryProto.newBuilder()
-                        .setTerm(Lineage.after(latestTerm(survey), Instant.now()))
+                        .setTerm(Lineage.after(Math.max(knownTerm, latestTerm(survey)), Instant.now()))
                         .setIndex(survey.last().index() + 1)
                         .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                                .addPeers(Voters.peers(List.of(self)).getFirst().getRaftPeerProto()))
+                                .addAllPeers(Voters.peers(voters).stream()
+                                        .map(RaftPeer::getRaftPeerProto)
+                                        .toList()))
                         .build());
         clearDoubt();
     }

@@ -1,6 +1,5 @@
 package dev.weft.cluster.raft;
 
-import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
@@ -18,6 +17,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
+import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -116,11 +116,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         replica.vote(RequestVoteRequestProto.parseFrom(in)).toByteArray());
         serve(RatisTransport.APPEND, (replica, in) -> {
             FromLeader sent = FromLeader.decode(in);
-            return replica.append(AppendEntriesRequestProto.parseFrom(sent.message()), sent.commitIndex()).toByteArray();
+            return replica.append(AppendEntriesRequestProto.parseFrom(sent.message()), sent.commitIndex())
+                    .toByteArray();
         });
         serve(RatisTransport.INSTALL, (replica, in) -> {
             FromLeader sent = FromLeader.decode(in);
-            return replica.install(InstallSnapshotRequestProto.parseFrom(sent.message()), sent.commitIndex()).toByteArray();
+            return replica.install(InstallSnapshotRequestProto.parseFrom(sent.message()), sent.commitIndex())
+                    .toByteArray();
         });
         serve(
                 RatisTransport.TAKE_LEAD,
@@ -130,8 +132,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         rpc.handle(LAST_COMMIT, _ -> lastCommitForReader());
         rpc.handleWithBytes(
                 SUBMIT,
-                in -> RpcMessage.of(reign()
-                        .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
+                in -> RpcMessage.of(reign().submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
         rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));

@@ -99,7 +99,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             QuorumCaller quorumCaller,
             Address self,
             Predicate<RequestVoteRequestProto> mayStand,
-            LongSupplier termFloor, LongSupplier commitIndex) {
+            LongSupplier termFloor,
+            LongSupplier commitIndex) {
         this.commitIndex = commitIndex;
         this.termFloor = termFloor;
         this.quorumCaller = quorumCaller;
@@ -141,8 +142,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         Election held = request.getPreVote()
                 ? new Election(term, Deadline.after(ELECTION_WINDOW), () -> true)
                 : electionOf(term);
-        RequestVoteReplyProto reply =
-                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request.toByteArray(), held.end.remaining()));
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
+                send(request.getServerRequest(), VOTE, request.toByteArray(), held.end.remaining()));
         if (held.end.passed() || !held.answersCount.getAsBoolean()) {
             throw new IOException("The vote came too late");
         }
@@ -161,8 +162,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply =
-                AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), APPEND, withCommit(request), APPEND_TIMEOUT));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                send(request.getServerRequest(), APPEND, withCommit(request), APPEND_TIMEOUT));
         LogAppender appender = appenderOf(request.getServerRequest());
         if (reply.getResult() == AppendResult.NOT_LEADER) {
             throw stepDown(appender, reply.getTerm());

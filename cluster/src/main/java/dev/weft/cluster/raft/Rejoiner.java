@@ -9,6 +9,7 @@ import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +68,22 @@ final class Rejoiner {
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
         }
         return RecoveryAnswer.NOT_WAITING;
+    }
+
+    /** What this gateway says of itself, and then what all those say that answer, voters or not. */
+    List<ReplicaStatus> askEveryone(String clusterId, Set<Address> gateways) {
+        ReplicaStatus self = replica.status(clusterId);
+        Set<Address> others = new HashSet<>(gateways);
+        others.addAll(self.voters());
+        others.remove(self.address());
+        List<ReplicaStatus> all = new ArrayList<>(List.of(self));
+        all.addAll(FanOut.gather(
+                others,
+                other -> ReplicaStatus.ask(other, replica.quorumCaller(), TIMEOUT),
+                _ -> false,
+                TIMEOUT,
+                threads));
+        return all;
     }
 
     String reason() {

@@ -1,6 +1,5 @@
 package dev.weft.cluster.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -42,6 +41,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -475,7 +475,8 @@ final class Replica implements AutoCloseable {
         return gate.mayVote(term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
     }
 
-    AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leaderCommit) throws IOException, InterruptedException {
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leaderCommit)
+            throws IOException, InterruptedException {
         LogPosition abreast = new LogPosition(request.getLeaderTerm(), leaderCommit);
         return request.getEntriesCount() == 0 ? appendNow(request, abreast) : inTurn(() -> appendNow(request, abreast));
     }
@@ -567,7 +568,8 @@ final class Replica implements AutoCloseable {
     }
 
     /** The last chunk of an image is answered only after the image has been loaded. */
-    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, long leaderCommit) throws IOException, InterruptedException {
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, long leaderCommit)
+            throws IOException, InterruptedException {
         return inTurn(() -> installNow(request, new LogPosition(request.getLeaderTerm(), leaderCommit)));
     }
 

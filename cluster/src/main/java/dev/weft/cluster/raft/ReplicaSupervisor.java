@@ -1,7 +1,5 @@
 package dev.weft.cluster.raft;
 
-import dev.weft.cluster.catalog.Lineage;
-import java.time.Instant;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
@@ -9,6 +7,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
@@ -16,6 +15,7 @@ import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -144,7 +144,8 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     /**
      * The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside, and one
-     * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began.
+     * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began. Of gateways that have moved,
+     * one names the new voters ({@link MoveRule}).
      *
      * @return what the gateway was waiting for, if it was
      */
@@ -158,8 +159,23 @@ final class ReplicaSupervisor implements AutoCloseable {
         Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
         if (longer.isPresent()) {
             reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
+        } else if (obstacle.isPresent()) {
+            nameNewVotersIfDue();
         }
         return obstacle;
+    }
+
+    private void nameNewVotersIfDue() throws InterruptedException {
+        Opened now = require();
+        Set<Address> named = Set.copyOf(gateways);
+        if (named.size() == 1 || now.replica.voters().all().equals(named)) {
+            return;
+        }
+        List<ReplicaStatus> all = now.rejoiner.askEveryone(clusterId.get(), named);
+        if (MoveRule.namesNewVoters(self, named, all)) {
+            long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
+            reopenAfter(now.replica, "the gateways have moved", () -> folder.beginLineage(gateways, term));
+        }
     }
 
     /**
@@ -174,6 +190,15 @@ final class ReplicaSupervisor implements AutoCloseable {
             return overrule(replica, doubt.get());
         }
         Set<Address> voters = replica.voters().all();
+        if (gateways.size() > 1 && !voters.contains(self)) {
+            Set<Address> named = Set.copyOf(gateways);
+            List<ReplicaStatus> all = now.rejoiner.askEveryone(clusterId.get(), named);
+            if (MoveRule.setsLogAside(all.getFirst(), named, all)) {
+                reopenAfter(replica, "the gateways have moved", folder::abandon);
+                require().rejoiner.force(clusterId.get());
+                return RecoveryAnswer.goesOn("the cluster's gateways were at " + voters);
+            }
+        }
         if (gateways.size() > 1 || voters.size() > 1) {
             return now.rejoiner.force(clusterId.get());
         }
@@ -188,7 +213,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (obstacle.isEmpty()) {
             return RecoveryAnswer.NOT_WAITING;
         }
-        reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(self));
+        reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(List.of(self), 0));
         return RecoveryAnswer.goesOn(obstacle.get());
     }
 
@@ -283,10 +308,11 @@ final class ReplicaSupervisor implements AutoCloseable {
         Set<Address> voters = folder.voters(survey);
         boolean onlyCopy = (voters.isEmpty() ? gateways.size() : voters.size()) == 1;
         if (onlyCopy && mustAcceptDamage(survey)) {
-            folder.beginLineage(self);
+            folder.beginLineage(List.of(self), 0);
             survey = folder.survey();
         }
-        folder.mend(survey, Math.max(termDue, promised.map(Replica.Promises::term).orElse(0L)));
+        folder.mend(
+                survey, Math.max(termDue, promised.map(Replica.Promises::term).orElse(0L)));
         LogPosition last = survey.last();
         if (onlyCopy && before.filter(old -> !last.reaches(old.applied())).isPresent()) {
             folder.doubt("its catalog lacks changes that this process has confirmed, so its disk is an old copy");

@@ -1,13 +1,10 @@
 package dev.weft.cluster.raft;
 
-import dev.weft.cluster.raft.Timeline.Sighting;
-import dev.weft.cluster.catalog.Snapshot;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.List;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.raft.Timeline.Sighting;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -18,7 +15,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 

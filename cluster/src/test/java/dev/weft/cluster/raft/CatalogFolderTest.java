@@ -128,7 +128,7 @@ final class CatalogFolderTest {
 
     private static void prepare(CatalogFolder folder, boolean newLineage) throws IOException {
         if (newLineage) {
-            folder.beginLineage(SELF);
+            folder.beginLineage(List.of(SELF), 0);
         }
         FolderSurvey survey = folder.survey();
         folder.mend(survey, 0);

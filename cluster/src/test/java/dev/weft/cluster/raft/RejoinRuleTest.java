@@ -8,6 +8,7 @@ import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RejoinRuleTest {
@@ -47,19 +48,47 @@ final class RejoinRuleTest {
     void onlyDisksThatNeverBelongedToAClusterFoundOne() {
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
                 .isEqualTo(new Bound(0, LogPosition.NONE, true));
-        ReplicaStatus lostItsLog =
-                new ReplicaStatus(gateway(5), "ours", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
+        ReplicaStatus lostItsLog = new ReplicaStatus(
+                gateway(5), "ours", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), lostItsLog)).isInstanceOf(Wait.class);
     }
 
     @Test
     void aDiskOfAnotherClusterIsNotBelieved() {
         ReplicaStatus stranger = new ReplicaStatus(
-                gateway(5), "theirs", FIVE, 9, new LogPosition(9, 99), LogPosition.NONE, false, false, false, false, false);
+                gateway(5),
+                "theirs",
+                FIVE,
+                9,
+                new LogPosition(9, 99),
+                LogPosition.NONE,
+                false,
+                false,
+                false,
+                false,
+                false);
         assertThat(decide(restarted(1, 3, 20), follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20), stranger))
                 .isEqualTo(new Bound(3, new LogPosition(3, 20), false));
         assertThat(decide(stranger, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
                 .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void gatewaysThatHaveMovedGoOnOnlyIfAllAnswerAndMostHaveTheirDisksAndNoOldOneRuns() {
+        Set<Address> moved = Set.of(gateway(6), gateway(7), gateway(8), gateway(9), gateway(10));
+        List<ReplicaStatus> most = List.of(restarted(6, 3, 21), restarted(7, 3, 20), wiped(8), wiped(9));
+        List<ReplicaStatus> all = with(most, restarted(10, 3, 20));
+        assertThat(moved)
+                .filteredOn(one -> MoveRule.namesNewVoters(one, moved, all))
+                .containsExactly(gateway(6));
+
+        assertThat(List.of(most, with(most, wiped(10)), with(all, restarted(1, 3, 20))))
+                .noneMatch(answers -> MoveRule.namesNewVoters(gateway(6), moved, answers));
+        assertThat(all).noneMatch(one -> MoveRule.setsLogAside(one, moved, all));
+    }
+
+    private static List<ReplicaStatus> with(List<ReplicaStatus> some, ReplicaStatus another) {
+        return Stream.concat(some.stream(), Stream.of(another)).toList();
     }
 
     @Test
@@ -89,7 +118,8 @@ final class RejoinRuleTest {
     }
 
     private static ReplicaStatus wiped(int number) {
-        return new ReplicaStatus(gateway(number), "", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
+        return new ReplicaStatus(
+                gateway(number), "", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
     }
 
     private static ReplicaStatus restarted(int number, long term, long index) {
@@ -100,8 +130,10 @@ final class RejoinRuleTest {
                 term,
                 new LogPosition(term, index),
                 LogPosition.NONE,
-                false, false,
-                false, false,
+                false,
+                false,
+                false,
+                false,
                 false);
     }
 
@@ -113,13 +145,25 @@ final class RejoinRuleTest {
                 term,
                 new LogPosition(term, index),
                 LogPosition.NONE,
-                false, false,
-                true, false,
+                false,
+                false,
+                true,
+                false,
                 false);
     }
 
     private static ReplicaStatus leader(int number, long term, long index) {
         return new ReplicaStatus(
-                gateway(number), "ours", FIVE, term, new LogPosition(term, index), LogPosition.NONE, false, false, true, false, true);
+                gateway(number),
+                "ours",
+                FIVE,
+                term,
+                new LogPosition(term, index),
+                LogPosition.NONE,
+                false,
+                false,
+                true,
+                false,
+                true);
     }
 }

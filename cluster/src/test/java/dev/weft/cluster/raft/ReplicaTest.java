@@ -1,14 +1,12 @@
 package dev.weft.cluster.raft;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import dev.weft.cluster.catalog.Lineage;
-import java.time.Instant;
 import static dev.weft.cluster.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.TestPorts;
 import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
@@ -17,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -25,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -119,9 +119,12 @@ final class ReplicaTest {
         long recoveredTerm = Lineage.after(1, Instant.now()) + 1;
         AppendEntriesRequestProto opening = entries(recoveredTerm, new LogPosition(1, 4), 1);
 
-        AppendEntriesReplyProto reply = append(opening.toBuilder().setLeaderCommit(4).build());
+        AppendEntriesReplyProto reply =
+                append(opening.toBuilder().setLeaderCommit(4).build());
         assertThat(reply.getResult()).isEqualTo(AppendResult.INCONSISTENCY);
-        assertThat(reply.getNextIndex()).as("where the leader, whose log ends at 5, goes on").isEqualTo(6);
+        assertThat(reply.getNextIndex())
+                .as("where the leader, whose log ends at 5, goes on")
+                .isEqualTo(6);
         assertThat(replica.whyStopped()).isEmpty();
         assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 9));
 
@@ -137,7 +140,9 @@ final class ReplicaTest {
         replica.append(entries(1, new LogPosition(1, 2), 3), 7);
         replica.append(entries(1, new LogPosition(1, 5), 3), 9);
         assertThat(replica.isPartWayThroughCatchUp()).isTrue();
-        assertThat(new CatchUp(folder).isUnfinished(replica.last())).as("after a restart").isTrue();
+        assertThat(new CatchUp(folder).isUnfinished(replica.last()))
+                .as("after a restart")
+                .isTrue();
 
         replica.append(entries(1, new LogPosition(1, 8), 1), 9);
         assertThat(replica.isPartWayThroughCatchUp()).isFalse();
@@ -162,8 +167,10 @@ final class ReplicaTest {
         return replica.append(request, request.getLeaderCommit());
     }
 
-    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
-        return replica.install(request, request.getSnapshotChunk().getTermIndex().getIndex());
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+            throws IOException, InterruptedException {
+        return replica.install(
+                request, request.getSnapshotChunk().getTermIndex().getIndex());
     }
 
     private QuorumCaller caller(String clusterId) {

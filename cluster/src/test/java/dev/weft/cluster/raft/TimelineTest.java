@@ -56,7 +56,8 @@ final class TimelineTest {
         CatalogState.Image beforeRecovery = state.image();
         state.enter(Lineage.after(lost.revision(), Instant.now()));
         assertThat(Timeline.doubtIn(state.snapshot())).isEmpty();
-        assertThat(lacks(new Sighting("of the lost history", lost.revision() + 1))).isFalse();
+        assertThat(lacks(new Sighting("of the lost history", lost.revision() + 1)))
+                .isFalse();
 
         Sighting recovered = beginReign();
         state.restore(beforeRecovery);

@@ -94,8 +94,9 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         if (gateways < seats) {
-            troubles.add("Only %d of the %d gateways' seats are taken. Start a new gateway in the place of each that was drained."
-                    .formatted(gateways, seats));
+            troubles.add(
+                    "Only %d of the %d gateways' seats are taken. Start a new gateway in the place of each that was drained."
+                            .formatted(gateways, seats));
         }
         new AlignedTable(NODE_COLUMNS, rows).print(out);
         out.printf("%n%d of %d nodes are up. %s%n", up, rows.size(), copies.summary());

@@ -1,6 +1,7 @@
 package dev.weft.store.maintenance;
 
 import static java.util.stream.Collectors.toMap;
+
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Catalog;

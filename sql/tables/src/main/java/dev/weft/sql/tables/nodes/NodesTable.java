@@ -46,7 +46,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("free_bytes", BIGINT),
             new ColumnMetadata("missing_copies", BIGINT),
             new ColumnMetadata("trouble", VARCHAR),
- new ColumnMetadata("gateway_seats", BIGINT));
+            new ColumnMetadata("gateway_seats", BIGINT));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
