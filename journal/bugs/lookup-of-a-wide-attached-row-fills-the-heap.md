@@ -1,16 +1,15 @@
-# Picking one row from an attached file of wide rows fills the heap of the node that reads it
+# Picking one row from an attached file of wide rows filled the heap of the node that read it
 
 - **Area:** limits
 - **Class:** CRASH
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
 - **Test:** `WideForeignRowsTest`
-- **Known issue:** In an attached catalog, `SELECT a FROM t WHERE id = 12000` can fail for memory, and may end the node that reads it, if `a` holds arrays of thousands of elements and a row group of the file has thousands of rows. Write such files with small row groups, or give the nodes more memory.
 
 **How it showed.** DuckDB wrote 16,384 arrays of 8,000 numbers in one row group. On the smallest node picking one row failed with "Java heap space". We did not see the node end, as it did with Weft's own tables.
 
-**Cause.** Attached files are read by Trino's connectors, which the fix of [Weft's own tables](lookup-of-a-wide-row-ended-the-gateway.md) does not reach. The error that we traced came even for the first row, where the reader takes up a page of the file, which here holds millions of values. Batches that grow to 8,192 rows while the filter passes nothing are a second cause, by reading.
+**Cause.** Attached files are read by Trino's connectors, which the fix of [Weft's own tables](lookup-of-a-wide-row-ended-the-gateway.md) does not reach. Their reader unpacks the levels of a whole page, and this page holds 131 million values. It also sizes each batch by the rows before it, so a run of wide rows after narrow ones is decoded 8,192 at a time.
 
-**Fix.** None yet, and none was tried. Those connectors take one limit on a batch's rows for all files, and one that is low enough would slow every scan. The limit must be chosen from each file's footer, and a huge page needs a reader that decodes it in parts, or a clear refusal.
+**Fix.** `ForeignParquet.check` looks at the columns that a statement reads before a connector does, with the inspection that loading already had. The footer, and for texts the dictionary, show that most chunks are harmless, and the others are walked page by page. Pages or rows that would take over a quarter of the heap are refused, with advice. Otherwise `BatchLimit` gives that file batches in which even its widest rows fit. So the file above is refused on the smallest node, for that column only. The cousins that the test tries are a large page that fits, a run of wide arrays in an Iceberg table, and a run of one long text from a dictionary. Iceberg's files of ORC or Avro, its encrypted files and its files of deletions are not inspected.
 
-**Cost.** None.
+**Cost.** A chunk that could take over a sixteenth of the heap, or less if many columns are read, is read twice, even in a row group that the filter would skip. A large dictionary of texts is read twice too. A file with one very wide row is read in small batches throughout. We did not time any of that.

@@ -14,4 +14,4 @@
 
 **Cost.** Such row groups are read in smaller batches. A split carries the average size of its file's wide columns.
 
-**Second look.** Read, and tried on attached catalogs. An Iceberg table that Weft wrote gave its row; a file of DuckDB's is [an open bug](lookup-of-a-wide-attached-row-fills-the-heap.md).
+**Second look.** Read, and tried on attached catalogs. An Iceberg table that Weft wrote gave its row; a file of DuckDB's showed [another bug](lookup-of-a-wide-attached-row-fills-the-heap.md).

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.extension.RegisterExtension;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
@@ -31,9 +32,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,30 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class FullHeapTest {
     private static final String WIDE_ROW = rowOf(100);
 
-    private static LocalCluster cluster;
-    private static Sql sql;
+    @RegisterExtension
+    static final SmallestNodes NODES = new SmallestNodes(1);
 
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.of(2).gateways(1).threads(1).memory("1536M").start();
-        sql = cluster.connect();
-    }
-
-    @AfterEach
-    void noNodeWentDown() {
-        List<LocalNode> down =
-                cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
-        if (!down.isEmpty()) {
-            cluster.startAll();
-        }
-        assertThat(down).isEmpty();
-        assertThat(sql.longValue("SELECT count(*) FROM tpch.tiny.nation")).isEqualTo(25);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    private final LocalCluster cluster = NODES.cluster();
+    private final Sql sql = NODES.sql();
 
     /** The result grows smoothly to more than the heap, so that the refusal must come from a checkpoint within the cast. */
     @ParameterizedTest
@@ -121,7 +100,7 @@ final class FullHeapTest {
                 },
                 Thread.ofVirtual()::start);
         // A dump of the threads needs a safepoint, as a collection does.
-        Await.until("it spins", FullHeapTest::isInLibrary);
+        Await.until("it spins", this::isInLibrary);
 
         sql.column("SELECT query_id FROM system.runtime.queries WHERE user = 'spinner' AND \"end\" IS NULL")
                 .forEach(id -> sql.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
@@ -247,7 +226,7 @@ final class FullHeapTest {
         }
     }
 
-    private static boolean isInLibrary() {
+    private boolean isInLibrary() {
         return cluster.nodes().stream().anyMatch(node -> node.threadDump().contains("ContinuedFraction"));
     }
 
@@ -269,7 +248,7 @@ final class FullHeapTest {
                 .out();
     }
 
-    private static HttpResponse<String> postWithPrepared(int count) throws IOException, InterruptedException {
+    private HttpResponse<String> postWithPrepared(int count) throws IOException, InterruptedException {
         byte[] text = ("SELECT 7 --" + "x".repeat(250_000)).getBytes(UTF_8);
         var zstd = ZstdCompressor.create();
         byte[] packed = new byte[zstd.maxCompressedLength(text.length)];

@@ -3,15 +3,12 @@ package dev.weft.acceptance.analysts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.extension.RegisterExtension;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
-import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,32 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Honest statements over long texts, large bags and wide rows, on the smallest heaps. */
 final class WideValuesTest {
-    private static final long NODE_BYTES = 1536L << 20;
     private static final String NUMBERS = " FROM TABLE(sequence(1, %d)) t(id)";
 
-    private static LocalCluster cluster;
-    private static Sql sql;
+    @RegisterExtension
+    static final SmallestNodes NODES = new SmallestNodes(2);
 
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.of(2).gateways(1).threads(2).memory("1536M").start();
-        sql = cluster.connect();
-    }
-
-    @AfterEach
-    void noNodeWentDown() {
-        List<LocalNode> down =
-                cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
-        if (!down.isEmpty()) {
-            cluster.startAll();
-        }
-        assertThat(down).isEmpty();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    private final LocalCluster cluster = NODES.cluster();
+    private final Sql sql = NODES.sql();
 
     /** A filter that passes nothing for a while lets the engine's reader grow its batches to thousands of rows. */
     @Test
@@ -196,7 +174,7 @@ final class WideValuesTest {
                             == models.size());
 
             assertThat(cluster.nodes())
-                    .allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(NODE_BYTES * 11 / 10));
+                    .allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(SmallestNodes.NODE_BYTES * 11 / 10));
         } finally {
             models.forEach(model -> sql.execute("STOP TRAINING %s_job".formatted(model)));
         }

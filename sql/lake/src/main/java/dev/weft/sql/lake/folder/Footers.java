@@ -1,6 +1,7 @@
 package dev.weft.sql.lake.folder;
 
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.TooLargeException;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoInput;
@@ -28,6 +29,11 @@ public final class Footers {
                 ForeignParquet.Bytes bytes =
                         (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
                 return work.run(new ForeignParquet(file.fileName(), length, bytes));
+            } catch (TooLargeException e) {
+                throw new TrinoException(
+                        StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
+                        "%s cannot be read: %s. Write it with smaller row groups, or give the nodes more memory"
+                                .formatted(file.path(), e.getMessage()));
             } catch (IllegalArgumentException | ParquetCorruptionException e) {
                 throw new TrinoException(
                         StandardErrorCode.NOT_SUPPORTED, file.path() + " cannot be read as Parquet: " + e.getMessage());

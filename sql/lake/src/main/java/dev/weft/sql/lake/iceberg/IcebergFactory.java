@@ -6,6 +6,7 @@ import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
+import dev.weft.sql.lake.folder.BatchLimit;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
@@ -220,14 +221,12 @@ public final class IcebergFactory implements ConnectorFactory {
                 List<ColumnHandle> columns,
                 DynamicFilter filter,
                 MemoryContext memory) {
-            if (split instanceof IcebergSplit file) {
-                compareChecksums(files.apply(session, credentials), file, columns);
-            }
-            ConnectorPageSource source =
-                    base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             if (!(split instanceof IcebergSplit file)) {
-                return source;
+                return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
+            ConnectorSession limited = BatchLimit.of(checkFile(files.apply(session, credentials), file, columns), session);
+            ConnectorPageSource source =
+                    base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
                     file.path(),
                     columns.stream()
@@ -242,24 +241,22 @@ public final class IcebergFactory implements ConnectorFactory {
             return base.getMemoryUsage();
         }
 
-        /** A column may have been renamed since the file was written, so one without a number is checked in any case. */
-        private static void compareChecksums(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns) {
+        /** Returns how many rows a batch may have. A column may have been renamed since the file was written, so one without a number is checked in any case. */
+        private static int checkFile(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns) {
             Set<Integer> read = columns.stream()
                     .map(column -> ((IcebergColumnHandle) column)
                             .getBaseColumnIdentity()
                             .getId())
                     .collect(Collectors.toSet());
-            if (!read.isEmpty()
-                    && part.fileFormat() == IcebergFileFormat.PARQUET
-                    && part.parquetFileDecryptionData().isEmpty()) {
-                Footers.with(files, Location.of(part.path()), part.fileSize(), file -> {
-                    file.compareChecksums(
+            if (read.isEmpty()
+                    || part.fileFormat() != IcebergFileFormat.PARQUET
+                    || part.parquetFileDecryptionData().isPresent()) {
+                return Integer.MAX_VALUE;
+            }
+            return Footers.with(files, Location.of(part.path()), part.fileSize(), file -> file.check(
                             (_, id) -> id.isEmpty() || read.contains(id.getAsInt()),
                             part.start(),
-                            part.start() + part.length());
-                    return null;
-                });
-            }
+                            part.start() + part.length()));
         }
     }
 }

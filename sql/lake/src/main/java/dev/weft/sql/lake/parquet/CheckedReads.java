@@ -2,6 +2,7 @@ package dev.weft.sql.lake.parquet;
 
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
+import dev.weft.sql.lake.folder.BatchLimit;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
 
 /**
  * Checks each file as it is read. The table's types come from a sample of its files, and Hive would force any other file into them. Nor does
- * it compare the pages' checksums, or look whether a value is one of its type.
+ * it compare the pages' checksums, or look whether a page fits in memory and a value is one of its type.
  */
 record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) implements ConnectorPageSourceProvider {
     @Override
@@ -45,22 +46,23 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         var part = (HiveSplit) split;
         List<HiveColumnHandle> read =
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
-        checkFile(part, (HiveTableHandle) table, read);
+        ConnectorSession limited = BatchLimit.of(checkFile(part, (HiveTableHandle) table, read), session);
         return CheckedValues.of(
                 part.getPath(),
                 read.stream()
                         .map(column -> new ColumnMetadata(column.getName(), column.getType()))
                         .toList(),
-                hive.createPageSource(transaction, session, split, table, credentials, columns, filter, memory));
+                hive.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory));
     }
 
-    private void checkFile(HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read) {
+    /** Returns how many rows a batch may have. */
+    private int checkFile(HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read) {
         Map<String, HiveType> types = table.getDataColumns().stream()
                 .collect(Collectors.toMap(HiveColumnHandle::getName, HiveColumnHandle::getHiveType));
         Set<String> names =
                 read.stream().map(HiveColumnHandle::getBaseColumnName).collect(Collectors.toSet());
         Location location = Location.of(part.getPath());
-        Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
+        return Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
             ParquetMetastore.hiveTypes(location, file.columns(types::containsKey))
                     .forEach((name, type) -> {
                         if (!type.equals(types.get(name))) {
@@ -68,9 +70,8 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                                     .formatted(name, type, location.fileName(), types.get(name)));
                         }
                     });
-            file.compareChecksums(
+            return file.check(
                     (name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
-            return null;
         });
     }
 }

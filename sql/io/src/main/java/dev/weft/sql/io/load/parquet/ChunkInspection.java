@@ -30,6 +30,8 @@ final class ChunkInspection {
     private static final int DELTA_BLOCK_MAX = 1 << 16;
     private static final int CHECKSUM_STEP_BYTES = 1 << 20;
 
+    private static final long LEVEL_BYTES = 2 * Integer.BYTES;
+
     /** The memory that each value takes besides itself: an offset, a flag for NULL, and in a list two levels. */
     private static final int BYTES_BESIDE_VALUE = 16;
 
@@ -41,13 +43,15 @@ final class ChunkInspection {
     private final SizeInspection file;
     private final ColumnChunkMetadata chunk;
     private final ColumnDescriptor column;
+    private final long pageBytesMax;
     private final LongestRow longestRow;
     private final boolean text;
     private long widestValue;
     private long widestEntry;
     private long allTextBytes;
 
-    private ChunkInspection(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column) {
+    ChunkInspection(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column, long pageBytesMax) {
+        this.pageBytesMax = pageBytesMax;
         this.file = file;
         this.chunk = chunk;
         this.column = column;
@@ -55,29 +59,59 @@ final class ChunkInspection {
         text = column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
     }
 
-    static Demand of(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column) throws IOException {
+    /** Reads all pages, and compares their checksums too. */
+    Demand demand() throws IOException {
+        return unlessCutShort(this::walk);
+    }
+
+    /**
+     * Whether the chunk's pages and any batch of so many rows surely fit in so many bytes. The footer tells that, except that a
+     * dictionary's longest text may stand in every place.
+     */
+    boolean isSurelyWithin(long bytes, int batchRows) throws IOException {
+        long values = column.getMaxRepetitionLevel() > 0 ? chunk.getValueCount() : batchRows;
+        long levels = isNested() ? chunk.getValueCount() * LEVEL_BYTES : 0;
+        long leftForEntry = (bytes - chunk.getTotalUncompressedSize() - levels) / Math.max(1, values)
+                - width()
+                - BYTES_BESIDE_VALUE;
+        return leftForEntry >= 0 && (!text || unlessCutShort(() -> hasEntriesWithin(leftForEntry)));
+    }
+
+    private boolean hasEntriesWithin(long bytes) throws IOException {
+        if (chunk.getTotalUncompressedSize() <= bytes) {
+            return true;
+        }
+        long start = chunk.getStartingPos();
+        ByteBuffer written = headerAt(start, start + chunk.getTotalSize());
+        PageHeader first = parse(written);
+        if (!first.isSetDictionary_page_header() || first.getUncompressed_page_size() <= bytes) {
+            return true;
+        }
+        inspect(first, start + written.position(), start + chunk.getTotalSize());
+        return widestEntry <= bytes;
+    }
+
+    private <T> T unlessCutShort(ParquetLimits.Work<T> work) throws IOException {
         try {
-            return new ChunkInspection(file, chunk, column).walk();
+            return work.run();
         } catch (BufferUnderflowException _) {
             throw damaged("a page of column " + chunk.getPath().toDotString() + " is cut short");
         }
     }
 
     /** Reads a chunk's pages only for their checksums. A writer gives one to all pages or to none, so the first page decides. */
-    static void compareChecksums(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column)
-            throws IOException {
-        var inspection = new ChunkInspection(file, chunk, column);
+    void compareChecksums() throws IOException {
         long end = chunk.getStartingPos() + chunk.getTotalSize();
         for (long at = chunk.getStartingPos(); at < end; ) {
-            ByteBuffer written = inspection.headerAt(at, end);
-            PageHeader header = Util.readPageHeader(new ByteArrayInputStream(written.array(), 0, written.position()));
+            ByteBuffer written = headerAt(at, end);
+            PageHeader header = parse(written);
             if (!header.isSetCrc()) {
                 return;
             }
             at += written.position();
             int stored = header.getCompressed_page_size();
             require(stored >= 0 && stored <= end - at, "a page lies outside its column");
-            inspection.compareChecksum(header, at);
+            compareChecksum(header, at);
             at += stored;
         }
     }
@@ -105,24 +139,38 @@ final class ChunkInspection {
         long largest = 0;
         while (at < end) {
             ByteBuffer written = headerAt(at, end);
-            PageHeader header = Util.readPageHeader(new ByteArrayInputStream(written.array(), 0, written.position()));
+            PageHeader header = parse(written);
             at += written.position();
-            int stored = header.getCompressed_page_size();
-            int expanded = header.getUncompressed_page_size();
-            require(stored >= 0 && stored <= end - at && expanded >= 0, "a page lies outside its column");
-            requireFit(Math.max(stored, expanded));
-            long start = at;
-            compareChecksum(header, start);
-            long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
-            requireFit(memory);
+            long memory = inspect(header, at, end);
             if (header.isSetDictionary_page_header()) {
                 dictionaries += memory;
             } else {
                 largest = Math.max(largest, memory);
             }
-            at += stored;
+            at += header.getCompressed_page_size();
         }
         return new Demand(dictionaries + largest, rowBytes());
+    }
+
+    /** Returns the memory that reading a page takes. */
+    private long inspect(PageHeader header, long start, long end) throws IOException {
+            int stored = header.getCompressed_page_size();
+            int expanded = header.getUncompressed_page_size();
+            require(stored >= 0 && stored <= end - start && expanded >= 0, "a page lies outside its column");
+            requireFit(Math.max(stored, expanded));
+            compareChecksum(header, start);
+            long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
+            requireFit(memory);
+        return memory;
+    }
+
+    private static PageHeader parse(ByteBuffer header) throws IOException {
+        return Util.readPageHeader(new ByteArrayInputStream(header.array(), 0, header.position()));
+    }
+
+    /** Flat columns are read a batch at a time, but nested ones have a whole page's levels unpacked. */
+    private boolean isNested() {
+        return column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0;
     }
 
     /**
@@ -166,10 +214,7 @@ final class ChunkInspection {
 
     private long checkData(Page page) throws IOException {
         require(page.count() >= 0, "a page has fewer than no values");
-        // Flat columns are read a batch at a time, but nested ones have a whole page's levels unpacked.
-        long levels = column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0
-                ? 2L * Integer.BYTES * page.count()
-                : 0;
+        long levels = isNested() ? LEVEL_BYTES * page.count() : 0;
         long size = Math.max(levels, page.header().getUncompressed_page_size());
         requireFit(size);
         boolean deltas = page.encoding().name().startsWith("DELTA");
@@ -209,14 +254,14 @@ final class ChunkInspection {
         return lengths;
     }
 
-    private static LongSummaryStatistics suffixLengths(ByteBuffer values, int count) throws IOException {
+    private LongSummaryStatistics suffixLengths(ByteBuffer values, int count) throws IOException {
         LongSummaryStatistics lengths = deltaLengths(values, count);
         ThriftSkipper.within(values, lengths.getSum());
         return lengths;
     }
 
     /** Reads past a run of lengths in the delta encoding, and returns their statistics. */
-    private static LongSummaryStatistics deltaLengths(ByteBuffer values, int countMax) throws IOException {
+    private LongSummaryStatistics deltaLengths(ByteBuffer values, int countMax) throws IOException {
         var lengths = new LongSummaryStatistics();
         if (!values.hasRemaining()) {
             return lengths;
@@ -299,7 +344,7 @@ final class ChunkInspection {
         }
     }
 
-    private static void requireFit(long bytes) throws IOException {
-        ParquetLimits.requireFit(bytes, ParquetLimits.PAGE_BYTES, "its pages are");
+    private void requireFit(long bytes) throws IOException {
+        ParquetLimits.requireFit(bytes, pageBytesMax, "its pages are");
     }
 }

@@ -87,22 +87,52 @@ public final class ForeignParquet {
     }
 
     /**
-     * Compares the checksums of some columns' pages, if they have any, in the row groups that begin within a range of bytes.
+     * Checks some columns, in the row groups that begin within a range of bytes, before another reader takes them up. It compares
+     * their pages' checksums, if they have any, and refuses pages and rows that do not fit.
      *
      * @param columns is given each column's name in lower case, and the number by which Iceberg knows it
+     * @return how many rows fit in a batch, whichever come together
      */
-    public void compareChecksums(BiPredicate<String, OptionalInt> columns, long start, long end) throws IOException {
+    public int check(BiPredicate<String, OptionalInt> columns, long start, long end) throws IOException {
+        int batchRows = BATCH_ROWS_MAX;
         for (BlockMetadata group : footer.getBlocks(start, end - start)) {
-            for (ColumnChunkMetadata chunk : group.columns()) {
-                String[] path = chunk.getPath().toArray();
-                var id = schema.getType(path[0]).getId();
-                if (columns.test(
-                        path[0].toLowerCase(Locale.ROOT),
-                        id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()))) {
-                    ChunkInspection.compareChecksums(inspection, chunk, schema.getColumnDescription(path));
-                }
+            List<ColumnChunkMetadata> read = group.columns().stream()
+                    .filter(chunk -> {
+                        String name = chunk.getPath().toArray()[0];
+                        var id = schema.getType(name).getId();
+                        return columns.test(
+                                name.toLowerCase(Locale.ROOT),
+                                id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()));
+                    })
+                    .toList();
+            batchRows = Math.min(batchRows, check(read));
+        }
+        return batchRows;
+    }
+
+    /** Only the chunks that may take more than their share are read in full, which those of most files cannot. */
+    private int check(List<ColumnChunkMetadata> chunks) throws IOException {
+        long share = Math.min(ParquetLimits.PAGE_BYTES, ParquetLimits.FILE_BYTES / Math.max(1, chunks.size()));
+        long pageBytes = 0;
+        long rowBytes = 1;
+        for (ColumnChunkMetadata chunk : chunks) {
+            ChunkInspection pages = pagesOf(chunk, ParquetLimits.FILE_BYTES);
+            if (pages.isSurelyWithin(share, BATCH_ROWS_MAX)) {
+                pages.compareChecksums();
+            } else {
+                ChunkInspection.Demand demand = pages.demand();
+                pageBytes += demand.pageBytes();
+                ParquetLimits.requireFit(pageBytes, ParquetLimits.FILE_BYTES, "its pages are");
+                ParquetLimits.requireFit(demand.rowBytes(), ParquetLimits.FILE_BYTES - rowBytes, "its rows may be");
+                rowBytes += demand.rowBytes();
             }
         }
+        return Math.clamp(ParquetLimits.PAGE_BYTES / rowBytes, 1, BATCH_ROWS_MAX);
+    }
+
+    private ChunkInspection pagesOf(ColumnChunkMetadata chunk, long pageBytesMax) {
+        return new ChunkInspection(
+                inspection, chunk, schema.getColumnDescription(chunk.getPath().toArray()), pageBytesMax);
     }
 
     public List<Extent> rowGroups() throws IOException {
@@ -117,10 +147,7 @@ public final class ForeignParquet {
         long openBytes = 0;
         long rowBytes = 0;
         for (ColumnChunkMetadata chunk : group.columns()) {
-            ChunkInspection.Demand demand = ChunkInspection.of(
-                    inspection,
-                    chunk,
-                    schema.getColumnDescription(chunk.getPath().toArray()));
+            ChunkInspection.Demand demand = pagesOf(chunk, ParquetLimits.PAGE_BYTES).demand();
             openBytes += demand.pageBytes() + Math.min(bufferBytes, chunk.getTotalSize());
             ParquetLimits.requireFit(openBytes, ParquetLimits.FILE_BYTES, "its pages are");
             ParquetLimits.requireFit(demand.rowBytes(), ParquetLimits.PAGE_BYTES - rowBytes, "its rows may be");

@@ -24,7 +24,7 @@ final class ParquetLimits {
 
     static void requireFit(long needed, long limit, String what) throws IOException {
         if (needed > limit) {
-            throw new IOException(what + " too large for this node's memory");
+            throw new TooLargeException(what + " too large for this node's memory");
         }
     }
 
