@@ -129,6 +129,10 @@ We then read every test that had been added since ad0d0f4c, and repeated those w
 Surefire used to hand the classes of one large part to five JVMs as they became free. So which classes shared a cluster, and in what order, changed from run to run, and a run that passed said little about the next.
 Each package is now a part, and runs its classes in the order of their names.
 
+The fault `hostile-clients` now also sends three of the statements in `Excess`, which are those that once ended a node or stopped other users, and lasts until they have been sent in full, for at most 45 s. They are drawn after the two attacks and from
+the fault's own random numbers, so a seed gives the same faults, victims and attacks as before. No test of the suite and no planted bug uses that fault. Left out are the replacing of a catalog's key, which only `admin` may do, and silent connections to the ports between
+nodes, which are no statements. `FullHeapTest`, `WideValuesTest` and `WideForeignRowsTest` share `SmallestNodes`, which asserts all that each did, and three cases of `HostileClientsTest` share one wait for a paused thread. **These changes await review.**
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

@@ -1,5 +1,6 @@
 package dev.weft.faults.nemesis;
 
+import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.record.Effect;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Recorder;
@@ -27,6 +28,9 @@ final class Strike {
 
     private static final long SETTLING_MILLIS = 2_000;
     private static final long SQUEEZE_MILLIS_MAX = 25_000;
+
+    private static final int EXCESSES = 3;
+    private static final long EXCESS_MILLIS_MAX = 45_000;
 
     /** How far a transfer gets before it is cut. This is less than an export of the usual model. */
     private static final int TRANSFERRED_BYTES = 150_000;
@@ -117,11 +121,14 @@ final class Strike {
                 Duration delay = Duration.ofMillis(random.nextLong(1000, millis));
                 whileHarmed(node -> node.delaySyncs(delay));
             }
-            case OVERLOAD -> besiege(operator, List.of(Attack.JOINS));
+            case OVERLOAD -> besiege(operator, List.of(Attack.JOINS), () -> hold(() -> {}));
             case BESIEGE -> {
                 List<Attack> attacks = new ArrayList<>(List.of(Attack.values()));
                 Collections.shuffle(attacks, random);
-                besiege(operator, attacks.subList(0, 2));
+                List<Excess> excesses = new ArrayList<>(List.of(Excess.values()));
+                Collections.shuffle(excesses, random);
+                besiege(operator, attacks.subList(0, 2), () -> exceed(operator, excesses.subList(0, EXCESSES)));
+                operator.clearUpExcesses(victims.getFirst().name());
             }
             case PAUSE -> {
                 Node.pause(victims);
@@ -191,13 +198,33 @@ final class Strike {
         holdUntilHealed(() -> cures.forEach(Runnable::run));
     }
 
-    private void besiege(Operator operator, List<Attack> attacks) {
+    private void besiege(Operator operator, List<Attack> attacks, Runnable meanwhile) {
         System.out.printf("%tT  the clients try %s%n", recorder.now(), attacks);
         List<Siege> sieges = victims.stream()
                 .map(node -> operator.target(node.name()))
                 .flatMap(target -> attacks.stream().map(attack -> attack.start(target)))
                 .toList();
-        hold(() -> {});
+        meanwhile.run();
+        sieges.parallelStream().forEach(Siege::close);
+    }
+
+    /** The fault lasts until each has been sent in full, unless that takes very long. */
+    private void exceed(Operator operator, List<Excess> excesses) {
+        long start = recorder.now();
+        System.out.printf("%tT  and one of them tries %s%n", start, excesses);
+        List<Siege> sieges = excesses.stream()
+                .map(excess -> excess.start(operator.target(victims.getFirst().name())))
+                .toList();
+        while (!sieges.stream().allMatch(Siege::hasStruck) && recorder.now() < start + EXCESS_MILLIS_MAX) {
+            sleep(100);
+        }
+        holdFrom(start, () -> {});
+        for (int index = 0; index < excesses.size(); index++) {
+            Siege siege = sieges.get(index);
+            System.out.printf(
+                    "%tT  %s was sent %s, and was told %s%n",
+                    recorder.now(), excesses.get(index), siege.hasStruck() ? "in full" : "in part", siege.refusals());
+        }
         sieges.parallelStream().forEach(Siege::close);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.faults.workload;
 
+import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Gateway;
@@ -146,6 +147,7 @@ final class Backups {
         names(gateway, "SELECT table_name FROM information_schema.views")
                 .forEach(view -> gateway.query("DROP VIEW " + view));
         names(gateway, "SHOW TABLES").forEach(table -> gateway.query("DROP TABLE " + table));
+        gateway.query("DROP SCHEMA IF EXISTS %s CASCADE".formatted(Excess.SCHEMA));
     }
 
     private static List<String> names(Gateway gateway, String listing) {

@@ -1,5 +1,6 @@
 package dev.weft.faults.workload;
 
+import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Gateway;
@@ -92,7 +93,7 @@ public final class Operator {
         crew.withoutRedefining(action);
     }
 
-    /** Where passwords are asked, the users who misbehave need accounts, and the right to read one table. */
+    /** Where passwords are asked, the users who misbehave need accounts, and the right to read one table. One of them may create. */
     public void createStrangers() {
         if (crew.gateways().getFirst().login().isPresent()) {
             for (String user : STRANGERS) {
@@ -100,7 +101,22 @@ public final class Operator {
                         aboutNodes("CREATE USER IF NOT EXISTS %s PASSWORD '%s'".formatted(user, STRANGERS_PASSWORD)));
                 client.insist(aboutNodes("GRANT SELECT ON %s TO %s".formatted(anyTable.name(), user)));
             }
+            client.insist(aboutNodes(
+                    "CREATE USER IF NOT EXISTS %s PASSWORD '%s'".formatted(Excess.USER, STRANGERS_PASSWORD)));
+            client.insist(aboutNodes("GRANT CREATE ON CATALOG weft TO " + Excess.USER));
         }
+    }
+
+    /** Ends the strangers' jobs, and removes all that they have made. That is no part of the record. */
+    public void clearUpExcesses(String name) {
+        Gateway gateway = crew.gateway(name);
+        String training = "SELECT model FROM system.jobs WHERE ended_at IS NULL AND model IN (%s)";
+        String models = "SELECT model FROM system.models WHERE owner = '%s'".formatted(Excess.USER);
+        Await.value("what the strangers made is gone", () -> {
+            gateway.query(training.formatted(models)).forEach(job -> gateway.query("STOP TRAINING " + job.getFirst()));
+            gateway.query(models).forEach(model -> gateway.query("DROP MODEL " + model.getFirst()));
+            return gateway.query("DROP SCHEMA IF EXISTS %s CASCADE".formatted(Excess.SCHEMA));
+        });
     }
 
     /** What the strangers need to attack a gateway. */

@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
 /** An attack under way. It speaks HTTP by hand, so that it can stop anywhere. Closing it ends its statements and connections. */
 public final class Siege implements AutoCloseable {
     private static final Pattern NEXT = Pattern.compile("\"nextUri\":\"https?://[^/]*([^\"]*)\"");
+    private static final Pattern REFUSAL = Pattern.compile(
+            "(?s)(?:\\AHTTP/\\S+ [45].*?\r\n\r\n|\"error\":\\{\"message\":\")([^\"\r\n]{0,120})");
+    private static final int REFUSALS_MAX = 8;
     private static final int PIECE = 32 << 10;
     private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -27,6 +30,8 @@ public final class Siege implements AutoCloseable {
     private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
     private final List<Thread> threads = new ArrayList<>();
     private final LongAdder blows = new LongAdder();
+    private final Set<String> refusals = ConcurrentHashMap.newKeySet();
+    private volatile boolean struck;
     private volatile boolean over;
 
     interface Blow {
@@ -40,6 +45,16 @@ public final class Siege implements AutoCloseable {
     /** How many requests have been sent or begun. */
     public long blows() {
         return blows.sum();
+    }
+
+    /** Whether some attacker has got to the end of a blow. */
+    public boolean hasStruck() {
+        return struck;
+    }
+
+    /** The beginnings of the first few different errors that the attackers were given. */
+    public Set<String> refusals() {
+        return Set.copyOf(refusals);
     }
 
     @Override
@@ -78,6 +93,7 @@ public final class Siege implements AutoCloseable {
                 while (!over) {
                     try {
                         blow.strike(attacker);
+                        struck = true;
                     } catch (IOException _) {
                         // Being cut off is no reason to stop.
                     }
@@ -123,13 +139,22 @@ public final class Siege implements AutoCloseable {
                 .formatted(method, path, target.url().getAuthority(), signature, bodyLength);
     }
 
-    private String exchange(String request) throws IOException {
+    String exchange(String request) throws IOException {
         Socket socket = connect();
         try (socket) {
             send(socket, request);
-            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+            String reply = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+            noteRefusal(reply);
+            return reply;
         } finally {
             sockets.remove(socket);
+        }
+    }
+
+    private void noteRefusal(String reply) {
+        Matcher refusal = REFUSAL.matcher(reply);
+        if (refusals.size() < REFUSALS_MAX && refusal.find()) {
+            refusals.add(refusal.group(1).replaceAll("\\d+", "N"));
         }
     }
 
