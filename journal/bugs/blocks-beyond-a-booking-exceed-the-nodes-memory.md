@@ -1,16 +1,15 @@
-# A job that shares a node can take more memory than was booked for it
+# A job that shared a node could take memory that was booked for another
 
 - **Area:** limits
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `ShortOfMemoryTest.aRunThatOutgrowsItsBookingSpillsRatherThanTakeAnothersMemory`
-- **Known issue:** When jobs share a node and one needs more than was estimated, for example in a large first iteration, the node can exceed its `--memory` by the difference. Leave the machine some memory to spare, or run such jobs one at a time.
+- **Test:** `ShortOfMemoryTest.aRunThatOutgrowsItsBookingSpillsRatherThanTakeAnothersMemory`, `MemoryPoolTest.threadsKeepToTheBookingAndFindWhatTheyWrote`, `MemoryPoolTest.whatCannotBeSpilledOverdrawsAFullyBookedNodeOnlyByATrifle`
 
 **How it showed.** A run that could have kept to its booking by spilling touched more, although another account held all the rest of the node's budget. We have shown this in the executor only, and not with processes.
 
-**Cause.** A run's pool is as large as what was free when it started, and it spills only when that is full. [`NodeMemory`](jobs-together-exceeded-the-nodes-memory.md) counts its blocks, but is asked only for the rows of keyed tables.
+**Cause.** A run's pool is as large as what was free when it started, and it spilled only when that was full. [`NodeMemory`](jobs-together-exceeded-the-nodes-memory.md) counted its blocks, but was asked only for the rows of keyed tables.
 
-**Fix.** None yet, and none was tried. The pool must ask the account before it touches new pages, and spill when refused. But it may never be refused what one task pins at once, and the pool does not know that floor.
+**Fix.** `MemoryPool` asks the run's account before it touches new pages. If that refuses, it uses the pages that it has, and spills. What cannot be spilled may overdraw the node's budget by a thirty-second, since bookings are estimates. Beyond that the run fails for memory as it does when its own pool is full, and the next attempt is laid out for what is really free. The first test failed without the fix, as a known bug; the other two need the new code to compile.
 
-**Cost.** None.
+**Cost.** On a fully booked node a job that needs more than its estimate now spills, and may lose its attempt, where it took memory that the node did not have.

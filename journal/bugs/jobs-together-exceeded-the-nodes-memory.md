@@ -10,8 +10,8 @@
 
 **Cause.** Each run could fill two thirds of all that was not booked with rows, and was booked only for the keys that its source once had.
 
-**Fix.** `NodeMemory` is one account for all of a node's runs. A run holds its booking or what it has touched, whichever is more, and heartbeats report that. Rows beyond a booking stay in memory only while the node has room and all runs' rows are within two thirds of the budget; the rest are paged to disk. Blocks other than rows are counted but not refused, so two runs that both outgrow their estimates at once can still exceed the budget by that much.
+**Fix.** `NodeMemory` is one account for all of a node's runs. A run holds its booking or what it has touched, whichever is more, and heartbeats report that. Rows beyond a booking stay in memory only while the node has room and all runs' rows are within two thirds of the budget; the rest are paged to disk. Other blocks [are held to the account too](blocks-beyond-a-booking-exceed-the-nodes-memory.md).
 
 **Cost.** Jobs that share a node page their rows sooner, and a job may wait for memory that another really holds.
 
-**Second look.** Read, and nothing found in the account of rows. What is admitted about other blocks is now [an open bug](blocks-beyond-a-booking-exceed-the-nodes-memory.md), with a test.
+**Second look.** Read, and nothing found in the account of rows. Other blocks were then counted but never refused, which has since been fixed.

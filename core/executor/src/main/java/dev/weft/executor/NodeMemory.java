@@ -5,14 +5,19 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
  * One node's budget of memory outside the heap, which all its runs share, together with whoever needs much of it for a moment.
- * A run holds what was booked for it, or what it has touched if that is more. The rows of keyed tables grow beyond any booking, so
- * they ask here first.
+ * A run holds what was booked for it, or what it has touched if that is more. It asks here before it
+ * touches more.
  */
 public final class NodeMemory {
+    /**
+     * What cannot be spilled may overdraw the budget by one part in so many. Bookings are estimates, and a run on a fully booked node
+     * must not lose its attempt for a trifle.
+     */
+    private static final int OVERDRAFT_SHARE = 32;
+
     private final long budgetBytes;
     private final Set<Account> accounts = new HashSet<>();
     private long lentBytes;
@@ -67,7 +72,7 @@ public final class NodeMemory {
     /** What one run holds. */
     public final class Account implements AutoCloseable {
         private volatile long bookedBytes;
-        private volatile LongSupplier touchedBytes = () -> 0;
+        private volatile long touchedBytes;
         private long rowBytes;
 
         private Account(long bookedBytes) {
@@ -78,13 +83,28 @@ public final class NodeMemory {
             bookedBytes = bytes;
         }
 
-        /** Names what tells how much memory the run has ever touched. */
-        public void measureBy(LongSupplier touched) {
-            touchedBytes = touched;
+        /**
+         * The most that the run may have touched, as things stand: what it holds, and what nobody does.
+         *
+         * @param urgent whether spilling would not help
+         */
+        public long touchableBytes(boolean urgent) {
+            synchronized (NodeMemory.this) {
+                return heldBytes() + Math.max(0, freeBytes() + (urgent ? budgetBytes / OVERDRAFT_SHARE : 0));
+            }
+        }
+
+        /** Whether the run may now have touched so much in all. If so, it holds that until its end. */
+        public boolean touch(long totalBytes, boolean urgent) {
+            synchronized (NodeMemory.this) {
+                boolean allowed = totalBytes <= touchableBytes(urgent);
+                touchedBytes = allowed ? Math.max(touchedBytes, totalBytes) : touchedBytes;
+                return allowed;
+            }
         }
 
         public long heldBytes() {
-            return Math.max(bookedBytes, touchedBytes.getAsLong());
+            return Math.max(bookedBytes, touchedBytes);
         }
 
         /**
@@ -95,7 +115,7 @@ public final class NodeMemory {
             synchronized (NodeMemory.this) {
                 long allRowBytes =
                         accounts.stream().mapToLong(account -> account.rowBytes).sum();
-                boolean allowed = touchedBytes.getAsLong() + bytes <= bookedBytes
+                boolean allowed = touchedBytes + bytes <= bookedBytes
                         || bytes <= freeBytes() && allRowBytes + bytes <= budgetBytes / 3 * 2;
                 rowBytes += allowed ? bytes : 0;
                 return allowed;

@@ -53,6 +53,23 @@ final class FreeRanges {
         return NO_ROOM;
     }
 
+    /** Takes whatever is free from one offset up to another. */
+    void takeBetween(long from, long to) {
+        for (int index = count - 1; index >= 0 && from < to; index--) {
+            long start = offsets[index];
+            long end = start + lengths[index];
+            if (start < to && from < end) {
+                remove(index);
+                if (to < end) {
+                    add(to, end - to);
+                }
+                if (start < from) {
+                    add(start, from - start);
+                }
+            }
+        }
+    }
+
     /** Frees a range, and returns the free range that it is now a part of. */
     Range add(long offset, long length) {
         int next = -Arrays.binarySearch(offsets, 0, count, offset) - 1;

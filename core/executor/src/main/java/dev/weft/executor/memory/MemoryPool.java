@@ -1,5 +1,7 @@
 package dev.weft.executor.memory;
 
+import dev.weft.executor.NodeMemory;
+import java.util.Optional;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
 import dev.weft.tensor.Matrix;
@@ -20,7 +22,8 @@ import java.util.function.Supplier;
  * free range is taken first, which keeps those few and hands back memory that is still in the cache.
  *
  * <p>Only when there is no room does anything go to disk: the blocks that will be needed last. So a run stays within its
- * budget in whatever order its operations come, and however wrong the planner's estimate was.
+ * budget in whatever order its operations come, and however wrong the planner's estimate was. Pages that were never touched
+ * count as room only while the run's account allows it, since the node's other runs may have been given that memory.
  */
 public final class MemoryPool {
     private static final int LARGE_SHARE = 16;
@@ -38,6 +41,7 @@ public final class MemoryPool {
     private static final LongSupplier NEVER = () -> Long.MAX_VALUE;
 
     private final MemorySegment memory;
+    private final NodeMemory.Account account;
     private final FreeRanges free = new FreeRanges();
     private final List<Block> spillable = new ArrayList<>();
     private final AtomicInteger users = new AtomicInteger(1);
@@ -162,8 +166,14 @@ public final class MemoryPool {
 
     private record Victim(Block block, long nextUse) {}
 
-    /** @param scratchDirectory is not touched unless something must be spilled */
+    /** Makes a pool that shares its memory with nobody. */
     public MemoryPool(long bytes, Path scratchDirectory) {
+        this(bytes, new NodeMemory(bytes).open(bytes), scratchDirectory);
+    }
+
+    /** @param scratchDirectory is not touched unless something must be spilled */
+    public MemoryPool(long bytes, NodeMemory.Account account, Path scratchDirectory) {
+        this.account = account;
         memory = MemoryMapping.map(bytes);
         scratch = new ScratchFile(scratchDirectory);
         overflow = new OverflowFile(scratchDirectory, "overflow", OVERFLOW_UNIT_BYTES);
@@ -229,46 +239,93 @@ public final class MemoryPool {
     }
 
     private long makeRoom(long length) {
-        long offset = take(length);
+        long offset = take(length, false);
         while (offset == FreeRanges.NO_ROOM) {
             synchronized (disk) {
-                offset = take(length);
-                for (Block victim : offset == FreeRanges.NO_ROOM ? victims(length) : List.<Block>of()) {
-                    spill(victim);
-                    offset = take(length);
-                    if (offset != FreeRanges.NO_ROOM) {
-                        break;
-                    }
-                }
+                offset = takeBySpilling(length, false)
+                        .or(() -> takeBySpilling(length, true))
+                        .orElseThrow(() -> new OutOfBudgetException(
+                                Math.min(memory.byteSize(), account.touchableBytes(false))));
             }
         }
         return offset;
+    }
+
+    /** Returns nothing if no spilling would make room, and {@link FreeRanges#NO_ROOM} if another thread was quicker to take it. */
+    private Optional<Long> takeBySpilling(long length, boolean urgent) {
+        long atOnce = take(length, urgent);
+        if (atOnce != FreeRanges.NO_ROOM) {
+            return Optional.of(atOnce);
+        }
+        return victims(length, urgent).map(victims -> {
+            for (Block victim : victims) {
+                spill(victim);
+                long offset = take(length, urgent);
+                if (offset != FreeRanges.NO_ROOM) {
+                    return offset;
+                }
+            }
+            return FreeRanges.NO_ROOM;
+        });
     }
 
     /**
      * Takes a free range. Large blocks come from the far end. Otherwise small ones would settle in the hole that an old
      * version's tile has left, and the next version's tile, which has the same size, would no longer fit in it.
      */
-    private synchronized long take(long length) {
+    private synchronized long take(long length, boolean urgent) {
         boolean large = length > memory.byteSize() / LARGE_SHARE;
         long offset = large ? free.takeHighest(length) : free.takeLowest(length);
-        if (offset != FreeRanges.NO_ROOM) {
-            largeWater = large ? Math.max(largeWater, memory.byteSize() - offset) : largeWater;
-            highWater = large ? highWater : Math.max(highWater, offset + length);
+        if (offset == FreeRanges.NO_ROOM
+                || (large ? touch(0, memory.byteSize() - offset, false) : touch(offset + length, 0, false))) {
+            return offset;
         }
+        free.add(offset, length);
+        offset = touchableRanges(urgent).takeLowest(length);
+        if (offset == FreeRanges.NO_ROOM
+                || offset < farStart() && !touch(Math.min(offset + length, farStart()), 0, urgent)) {
+            return FreeRanges.NO_ROOM;
+        }
+        free.takeBetween(offset, offset + length);
         return offset;
+    }
+
+    /** Notes that so many bytes at each end of the mapping are touched, unless the account forbids that. */
+    private boolean touch(long nearBytes, long farBytes, boolean urgent) {
+        long near = Math.max(highWater, nearBytes);
+        long far = Math.max(largeWater, farBytes);
+        long total = Math.min(memory.byteSize(), near + far);
+        if (total > highWater() && !account.touch(total, urgent)) {
+            return false;
+        }
+        highWater = near;
+        largeWater = far;
+        return true;
+    }
+
+    /** Where the touched pages at the far end begin. */
+    private long farStart() {
+        return memory.byteSize() - largeWater;
+    }
+
+    /** The free ranges, without those of the untouched middle that lie beyond what the account allows. */
+    private FreeRanges touchableRanges(boolean urgent) {
+        FreeRanges ranges = free.copy();
+        long nearBytes = Math.max(highWater, account.touchableBytes(urgent) - largeWater);
+        ranges.takeBetween(nearBytes, farStart());
+        return ranges;
     }
 
     /**
      * Chooses what to spill. It imagines spilling the blocks in turn, the one needed last first, and returns those in
-     * the first hole that would be large enough.
+     * the first hole that would be large enough, if there is one.
      */
-    private List<Block> victims(long length) {
+    private Optional<List<Block>> victims(long length, boolean urgent) {
         List<Block> candidates = neededLastFirst();
         synchronized (this) {
-            FreeRanges imagined = free.copy();
+            FreeRanges imagined = touchableRanges(urgent);
             if (imagined.takeLowest(length) != FreeRanges.NO_ROOM) {
-                return List.of();
+                return Optional.of(List.of());
             }
             List<Block> gone = new ArrayList<>();
             for (Block block : candidates) {
@@ -276,14 +333,14 @@ public final class MemoryPool {
                     gone.add(block);
                     FreeRanges.Range hole = imagined.add(block.offset, block.length);
                     if (hole.length() >= length) {
-                        return gone.stream()
+                        return Optional.of(gone.stream()
                                 .filter(other -> hole.contains(other.offset))
-                                .toList();
+                                .toList());
                     }
                 }
             }
         }
-        throw new OutOfBudgetException(memory.byteSize());
+        return Optional.empty();
     }
 
     private List<Block> neededLastFirst() {

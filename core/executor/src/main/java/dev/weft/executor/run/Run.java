@@ -59,8 +59,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         this.profile = meter.profile(spec.threads(), 0, RunProfile.Spills.NONE);
         this.spec = spec;
         this.runCallbacks = runCallbacks;
-        this.pool = new MemoryPool(spec.memoryBytes(), scratch);
-        spec.account().measureBy(pool::highWater);
+        this.pool = new MemoryPool(spec.memoryBytes(), spec.account(), scratch);
         this.threads = new RunThreads(pool, runCallbacks::failed);
         this.readyQueue =
                 new ReadyQueue(spec.fromVersion() + 1, spec.layout().thrift().waitsForSaves() ? 0 : 1, reports::add);

@@ -3,6 +3,9 @@ package dev.weft.executor.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.executor.NodeMemory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,22 +40,57 @@ final class MemoryPoolTest {
         pool.leave();
     }
 
+    @Test
+    void whatCannotBeSpilledOverdrawsAFullyBookedNodeOnlyByATrifle() {
+        NodeMemory node = new NodeMemory(BUDGET);
+        NodeMemory.Account other = node.open(BUDGET / 2);
+        MemoryPool pool = new MemoryPool(BUDGET, node.open(BUDGET / 2), scratch);
+        pool.allocate(BUDGET / 2);
+
+        pool.allocate(BUDGET / 64);
+        assertThatThrownBy(() -> pool.allocate(BUDGET / 16)).isInstanceOf(OutOfBudgetException.class);
+
+        other.close();
+        pool.allocate(BUDGET / 4);
+        assertThat(pool.spills().bytesWritten()).isZero();
+        pool.leave();
+    }
+
+    /** The mapping is larger than the booking, as when the run began on an empty node. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 64})
+    void threadsKeepToTheBookingAndFindWhatTheyWrote(int timesLarger) {
+        NodeMemory node = new NodeMemory(BUDGET);
+        NodeMemory.Account account = node.open(BUDGET);
+        MemoryPool pool = new MemoryPool((long) timesLarger * BUDGET, account, scratch);
+
+        churnOnThreads(pool, 2);
+
+        assertThat(pool.highWater()).isLessThanOrEqualTo(account.heldBytes()).isLessThanOrEqualTo(BUDGET + BUDGET / 32);
+        assertThat(pool.spills().bytesRead()).isGreaterThan(BUDGET);
+        pool.leave();
+    }
+
     /** Together the threads would pin more than there is, so they must also take turns. */
     @Test
     void threadsThatHoldManyTimesTheBudgetFindWhatTheyWrote() {
         MemoryPool pool = new MemoryPool(BUDGET, scratch);
-        IntStream.range(0, 6)
-                .mapToObj(seed -> CompletableFuture.runAsync(
-                        () -> churn(pool, new Random(seed)),
-                        task -> Thread.ofPlatform().start(task)))
-                .toList()
-                .forEach(CompletableFuture::join);
+        churnOnThreads(pool, 6);
 
         assertThat(pool.spills().bytesRead()).isGreaterThan(10 * BUDGET);
         assertThat(pool.allocate(BUDGET).memory().byteSize())
                 .as("nothing has leaked")
                 .isEqualTo(BUDGET);
         pool.leave();
+    }
+
+    private static void churnOnThreads(MemoryPool pool, int threads) {
+        IntStream.range(0, threads)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> churn(pool, new Random(seed)),
+                        task -> Thread.ofPlatform().start(task)))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private static void churn(MemoryPool pool, Random random) {

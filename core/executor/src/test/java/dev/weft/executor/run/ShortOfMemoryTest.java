@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weft.executor.NodeMemory;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -195,7 +194,6 @@ final class ShortOfMemoryTest {
 
     /** The run began on an empty node, and could do with its booking. Then another job was given all the rest. */
     @Test
-    @KnownBug(value = "blocks-beyond-a-booking-exceed-the-nodes-memory", failsWith = "what the run has touched")
     void aRunThatOutgrowsItsBookingSpillsRatherThanTakeAnothersMemory() throws IOException {
         Program program = bind("""
                 s[0][k:0...19] AS (random_blocks(500, 500, stream => k, scale => 0.01)),
