@@ -1,5 +1,10 @@
 package dev.weft.training.job.records;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -14,6 +19,10 @@ public final class ModelFootprint {
     /** More than the record of one version takes, with its key. */
     private static final int VERSION_BYTES = 800;
 
+    /** Every write that grows the catalog asks for these, and snapshots share a job's recipe until its record changes. */
+    private static final LoadingCache<TrainingRecipe, Integer> RECIPE_BYTES =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(recipe -> Json.write(recipe).length()));
+
     private ModelFootprint() {}
 
     /** The records that belong to a model, besides its own and its jobs'. */
@@ -24,8 +33,14 @@ public final class ModelFootprint {
                 .toList();
     }
 
-    /** The most that an active job's commits will yet add to its model's records. */
-    public static long bytesToCome(Snapshot snapshot, Job job) {
+    /** The most that the commits of active jobs will yet add to their models' records, by the models' names. */
+    public static Map<String, Long> bytesToCome(Snapshot snapshot) {
+        return Jobs.all(snapshot).stream()
+                .filter(Job::isActive)
+                .collect(Collectors.toMap(job -> job.terms().model(), job -> bytesToCome(snapshot, job), Long::sum));
+    }
+
+    private static long bytesToCome(Snapshot snapshot, Job job) {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         Model model = recipe.model();
         long places =
@@ -36,6 +51,6 @@ public final class ModelFootprint {
         long versions = Math.max(
                 0, Math.min(places, iterations / Math.max(1, job.terms().commitEvery())));
         // Its last version may be kept as the end of a job, besides the checkpoints.
-        return Json.write(recipe).length() + (versions + 1) * VERSION_BYTES;
+        return RECIPE_BYTES.getUnchecked(recipe) + (versions + 1) * VERSION_BYTES;
     }
 }

@@ -3,6 +3,8 @@ package dev.weft.sql.tables.catalog;
 import static io.airlift.units.DataSize.succinctBytes;
 import static io.trino.spi.StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.Streams;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Entry;
@@ -60,20 +62,20 @@ public final class CatalogQuota {
             return;
         }
         written.forEach(entry -> requireModest(entry, before.get(entry.key())));
-        long total = bytes(after.scan(""))
-                + activeJobs(after)
-                        .mapToLong(job -> ModelFootprint.bytesToCome(after, job))
-                        .sum();
+        Map<String, Long> toCome = ModelFootprint.bytesToCome(after);
+        long total = bytes(after.scan("")) + toCome.values().stream().mapToLong(Long::longValue).sum();
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
         }
         // No owner may hold more than is left free. So one can take half, a second a quarter, and it takes very many to
         // fill the catalog.
         if (total > BYTES_MAX / 2) {
-            Map<String, Long> earlier = bytesByOwner(before);
-            bytesByOwner(after).forEach((owner, bytes) -> {
-                boolean grows = bytes > earlier.getOrDefault(owner, 0L);
-                if (grows && !owner.equals(Accounts.ADMIN) && bytes > BYTES_MAX - total) {
+            Supplier<Map<String, Long>> earlier =
+                    Suppliers.memoize(() -> bytesByOwner(before, ModelFootprint.bytesToCome(before)));
+            bytesByOwner(after, toCome).forEach((owner, bytes) -> {
+                if (!owner.equals(Accounts.ADMIN)
+                        && bytes > BYTES_MAX - total
+                        && bytes > earlier.get().getOrDefault(owner, 0L)) {
                     throw refusal("%s owns more of the catalog than is left for everyone else".formatted(owner));
                 }
             });
@@ -96,7 +98,7 @@ public final class CatalogQuota {
     }
 
     /** Charges each object with all that hangs on it to its owner. What has no owner is made by administrators. */
-    private static Map<String, Long> bytesByOwner(Snapshot snapshot) {
+    private static Map<String, Long> bytesByOwner(Snapshot snapshot, Map<String, Long> toComeByModel) {
         Map<String, Long> owned = new HashMap<>();
         BiConsumer<String, Long> charge = (object, bytes) ->
                 Rights.of(snapshot, object).owner().ifPresent(owner -> owned.merge(owner, bytes, Long::sum));
@@ -104,9 +106,7 @@ public final class CatalogQuota {
             List<Entry> records = entries(snapshot, Stream.of(object, Rights.key(object)));
             charge.accept(object, bytes(records) + bytes(partsOf(object, snapshot)));
         }
-        activeJobs(snapshot)
-                .forEach(job ->
-                        charge.accept(Models.key(job.terms().model()), ModelFootprint.bytesToCome(snapshot, job)));
+        toComeByModel.forEach((model, bytes) -> charge.accept(Models.key(model), bytes));
         for (Entry job : snapshot.scan(Jobs.PREFIX)) {
             owned.merge(job.as(Job.class).terms().user(), bytes(List.of(job)), Long::sum);
         }
@@ -123,10 +123,6 @@ public final class CatalogQuota {
             return snapshot.scan(Tables.historyPrefix(table));
         }
         return List.of();
-    }
-
-    private static Stream<Job> activeJobs(Snapshot snapshot) {
-        return Jobs.all(snapshot).stream().filter(Job::isActive);
     }
 
     private static List<Entry> entries(Snapshot snapshot, Stream<String> keys) {
