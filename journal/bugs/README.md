@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 255, 240 are fixed and 15 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 255, 243 are fixed and 12 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -277,7 +277,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [`feature_importance` on long bags or texts ran out of heap](importance-of-long-rows-filled-the-heap.md) | F11 | fixed |
 | CRASH | [Several jobs with embeddings took a node far beyond its `--memory`](jobs-together-exceeded-the-nodes-memory.md) | C7 | fixed |
 | CRASH | [`CREATE MODEL` on a column of long texts ended nodes](long-texts-in-a-source-ended-nodes.md) | G11 | fixed |
-| CRASH | [Picking one row from an attached file of wide rows fills the heap of the node that reads it](lookup-of-a-wide-attached-row-fills-the-heap.md) |  | **open** |
+| CRASH | [Picking one row from an attached file of wide rows filled the heap of the node that read it](lookup-of-a-wide-attached-row-fills-the-heap.md) |  | fixed |
 | CRASH | [Picking one row from a small table of wide rows ended the node that read it](lookup-of-a-wide-row-ended-the-gateway.md) | D11 | fixed |
 | CRASH | [Each language that a client made up stayed in the nodes' heaps for good](made-up-languages-stayed-in-the-heap.md) |  | fixed |
 | CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
@@ -292,12 +292,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`SELECT beta_cdf(1e30, 1e30, 0.5)` froze a whole node for 19 s](one-function-froze-the-node.md) | G9 | fixed |
 | HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
-| PROMISE | [A job that shares a node can take more memory than was booked for it](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | **open** |
+| PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
-| PROMISE | [The planning of a task is not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | **open** |
+| PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
 | PROMISE | [A node that could not start a thread ended saying that its heap was full](want-of-threads-was-blamed-on-the-heap.md) |  | fixed |

@@ -10,6 +10,6 @@
 
 **Cause.** Only the turns of splits were charged to the quota.
 
-**Fix.** After two seconds of processor time, the thread that plans a client's statement is charged twice a second, and waits at a checkpoint until the quota allows more. The first two seconds are exempt, as brief work is. [The planning of tasks](planning-of-tasks-ignores-the-clients-share.md) is still not held. We did not see the test fail without the fix.
+**Fix.** After two seconds of processor time, the thread that plans a client's statement is charged twice a second, and waits at a checkpoint until the quota allows more. The first two seconds are exempt, as brief work is. [The planning of tasks](planning-of-tasks-ignores-the-clients-share.md) was mended later. We did not see the test fail without the fix.
 
 **Cost.** A very long statement is planned more slowly while its gateway trains.

@@ -1,16 +1,15 @@
-# The planning of a task is not held to the clients' share of a node that trains
+# The planning of a task was not held to the clients' share of a node that trains
 
 - **Area:** limits
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
 - **Test:** `HostileClientsTest.soAreRowsThatAreComputedWhileTheirTaskIsPlanned`
-- **Known issue:** An endless expression in the rows of a `VALUES` takes a whole core from training until its query is cancelled. End it with `kill_query`, or set `query_max_run_time`.
 
-**How it showed.** `SELECT * FROM (VALUES strpos(rpad('', 9000000 + random(2), 'a'), rpad('', 900000, 'a') || 'b'))` is never paused.
+**How it showed.** `SELECT * FROM (VALUES strpos(rpad('', 9000000 + random(2), 'a'), rpad('', 900000, 'a') || 'b'))` was never paused, and took a whole core from training until it was cancelled.
 
-**Cause.** Those rows are computed while their task is planned. `PlanningThreads` charges that time to the quota, but does not hold it back.
+**Cause.** Those rows are computed while their task is planned. `PlanningThreads` charged that time to the quota, but did not hold it back, because a planning that waits keeps its core in a rotation that the scans of training share.
 
-**Fix.** None yet. [A statement's own planning is held](planning-ignored-the-clients-share.md). We did not try the same for tasks, because a planning that waits keeps its core in a rotation that the scans of training share, and would hold those up. Clients' tasks need a rotation of their own first.
+**Fix.** Once the planning of a client's task has used two seconds of processor time, a second `TurnRunner` takes it over. That has a rotation of its own, and pauses for the quota as the turns of clients' splits do. The test failed without the fix, as a known bug, when it looked at five dumps of the threads; it now waits for one that shows the pause.
 
-**Cost.** None.
+**Cost.** A task that takes over two seconds to plan is planned more slowly while its node trains.

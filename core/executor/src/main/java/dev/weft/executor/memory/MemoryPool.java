@@ -1,7 +1,6 @@
 package dev.weft.executor.memory;
 
 import dev.weft.executor.NodeMemory;
-import java.util.Optional;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
 import dev.weft.tensor.Matrix;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -244,8 +244,8 @@ public final class MemoryPool {
             synchronized (disk) {
                 offset = takeBySpilling(length, false)
                         .or(() -> takeBySpilling(length, true))
-                        .orElseThrow(() -> new OutOfBudgetException(
-                                Math.min(memory.byteSize(), account.touchableBytes(false))));
+                        .orElseThrow(() ->
+                                new OutOfBudgetException(Math.min(memory.byteSize(), account.touchableBytes(false))));
             }
         }
         return offset;

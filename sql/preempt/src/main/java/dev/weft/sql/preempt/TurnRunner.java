@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -57,7 +58,7 @@ public final class TurnRunner {
 
     /** The same, but it also returns once the caller is no longer patient, as it may not be with work that is blocked. */
     public <T> CompletableFuture<T> run(LongConsumer account, Supplier<T> work, BooleanSupplier patient) {
-        Turn turn = new Turn(account);
+        Turn turn = new Turn(this, account);
         CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> turn.take(work), threads);
         while (!result.isDone() && !turn.pauseIfOverrun() && patient.getAsBoolean()) {
             try {
@@ -72,15 +73,29 @@ public final class TurnRunner {
         return result;
     }
 
-    private final class Turn {
-        private final LongConsumer account;
+    /**
+     * Takes over the turn of the current thread, if it has one, once that has used so much processor time. From then on it has this
+     * runner's cores and pauses, and that account. This is for work that finds out only on the way whose it is.
+     */
+    public void takeOverAfter(Duration cpuTime, LongConsumer account) {
+        if (Thread.currentThread() instanceof TurnThread thread) {
+            thread.succession = new Succession(this, cpuTime.toNanos(), account);
+        }
+    }
+
+    record Succession(TurnRunner runner, long afterCpuNanos, LongConsumer account) {}
+
+    private static final class Turn {
+        private TurnRunner runner;
+        private LongConsumer account;
         private TurnThread thread;
         private long startCpuNanos;
         private long chargedCpuNanos;
         private long askedCpuNanos;
         private boolean hasCore;
 
-        Turn(LongConsumer account) {
+        Turn(TurnRunner runner, LongConsumer account) {
+            this.runner = runner;
             this.account = account;
         }
 
@@ -95,6 +110,7 @@ public final class TurnRunner {
             } finally {
                 synchronized (this) {
                     thread.pause = null;
+                    thread.succession = null;
                     thread = null;
                 }
                 endSlice();
@@ -133,9 +149,14 @@ public final class TurnRunner {
         private void pause() {
             thread.pause = null;
             endSlice();
+            if (thread.succession instanceof Succession next
+                    && chargedCpuNanos - startCpuNanos > next.afterCpuNanos()) {
+                runner = next.runner();
+                account = next.account();
+            }
             try {
-                hasCore = cores.tryAcquire(CORE_WAIT_SECONDS_MAX, SECONDS);
-                NANOSECONDS.sleep(pauseNanos.getAsLong());
+                hasCore = runner.cores.tryAcquire(CORE_WAIT_SECONDS_MAX, SECONDS);
+                NANOSECONDS.sleep(runner.pauseNanos.getAsLong());
             } catch (InterruptedException _) {
                 // The next checkpoint ends the turn.
                 Thread.currentThread().interrupt();
@@ -149,7 +170,7 @@ public final class TurnRunner {
             chargedCpuNanos = cpuNanos;
             if (hasCore) {
                 hasCore = false;
-                cores.release();
+                runner.cores.release();
             }
         }
     }

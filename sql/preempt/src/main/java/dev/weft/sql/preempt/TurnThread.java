@@ -5,6 +5,9 @@ final class TurnThread extends Thread {
     /** Set when the thread's turn has overrun and its slice is used up. */
     volatile Runnable pause;
 
+    /** Who is to take the turn over if it goes on for long, or null. */
+    TurnRunner.Succession succession;
+
     int rounds;
 
     TurnThread(Runnable work, String name) {

@@ -10,7 +10,6 @@ import dev.weft.harness.Sql;
 import dev.weft.harness.hostile.Attack;
 import dev.weft.harness.hostile.Siege;
 import dev.weft.harness.hostile.Target;
-import dev.weft.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -167,61 +166,44 @@ final class HostileClientsTest {
 
     @Test
     void aLoopThatCallsNoFunctionIsHeldToTheQuota() {
-        CompletableFuture<String> spinning = outcome(
-                "looper",
+        assertIsHeldToTheQuota(
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE true DO SET n = n; END WHILE; RETURN n; END"
-                        + " SELECT sum(spin(n)) FROM numbers");
-        Await.until(
-                "it is paused",
-                () -> cluster.nodes().stream()
-                        .anyMatch(node -> node.threadDump().contains("TurnRunner$Turn.pause(")));
-        running("user = 'looper'")
-                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
-        assertThat(spinning.join()).contains("Enough");
-        awaitIdleThreads();
+                        + " SELECT sum(spin(n)) FROM numbers",
+                "TurnRunner$Turn.pause(");
     }
 
     @Test
     void soIsAConstantThatIsComputedWhileItsStatementIsPlanned() {
-        CompletableFuture<String> spinning = outcome(
-                "planner",
+        assertIsHeldToTheQuota(
                 "SELECT reduce(sequence(1, 9999), 0e0, (s, x) -> reduce(sequence(1, 9999), s,"
-                        + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)");
-        Await.until(
-                "it is paused",
-                () -> Stream.of(cluster.node(0).threadDump().split("\n\n"))
-                        .anyMatch(thread -> thread.contains("TIMED_WAITING") && thread.contains("keepToQuota")));
-
-        running("user = 'planner'")
-                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
-
-        assertThat(spinning.join()).contains("Enough");
-        awaitIdleThreads();
+                        + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)",
+                "TIMED_WAITING",
+                "keepToQuota");
     }
 
     @Test
-    @KnownBug(value = "planning-of-tasks-ignores-the-clients-share", failsWith = "it is ever paused")
     void soAreRowsThatAreComputedWhileTheirTaskIsPlanned() {
-        double before = queryCpuSeconds();
-        CompletableFuture<String> spinning = outcome(
-                "valuer",
-                "SELECT * FROM (VALUES strpos(rpad('', 9000000 + random(2), 'a'), rpad('', 900000, 'a') || 'b'))");
-        boolean paused;
+        assertIsHeldToTheQuota(
+                "SELECT * FROM (VALUES strpos(rpad('', 9000000 + random(2), 'a'), rpad('', 900000, 'a') || 'b'))",
+                "TIMED_WAITING (sleeping)",
+                "StringFunctions");
+    }
+
+    /** Waits until the dump of one thread has all these signs, and then kills the query. */
+    private static void assertIsHeldToTheQuota(String endless, String... signs) {
+        CompletableFuture<String> spinning = outcome("looper", endless);
         try {
-            Await.until("it has had more than its share", () -> queryCpuSeconds() > before + 3);
-            paused = IntStream.range(0, 5)
-                    .boxed()
-                    .flatMap(_ -> cluster.nodes().stream())
-                    .flatMap(node -> Stream.of(node.threadDump().split("\n\n")))
-                    .anyMatch(thread -> thread.contains("StringFunctions") && thread.contains("TIMED_WAITING"));
+            Await.until(
+                    "it is paused",
+                    () -> cluster.nodes().stream()
+                            .flatMap(node -> Stream.of(node.threadDump().split("\n\n")))
+                            .anyMatch(thread -> Stream.of(signs).allMatch(thread::contains)));
         } finally {
-            running("user = 'valuer'")
+            running("user = 'looper'")
                     .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         }
-
         assertThat(spinning.join()).contains("Enough");
         awaitIdleThreads();
-        assertThat(paused).as("it is ever paused").isTrue();
     }
 
     /** These are spelled out while their task is planned, where Trino counts no memory. */

@@ -33,14 +33,19 @@ final class SmallestNodes implements BeforeAllCallback, AfterEachCallback, After
 
     @Override
     public void beforeAll(ExtensionContext context) {
-        cluster = LocalCluster.of(2).gateways(1).threads(threads).memory((NODE_BYTES >> 20) + "M").start();
+        cluster = LocalCluster.of(2)
+                .gateways(1)
+                .threads(threads)
+                .memory((NODE_BYTES >> 20) + "M")
+                .start();
         sql = cluster.connect();
     }
 
     /** A node that went down is started again, so that it fails only the test that ended it. */
     @Override
     public void afterEach(ExtensionContext context) {
-        List<LocalNode> down = cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
+        List<LocalNode> down =
+                cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
         if (!down.isEmpty()) {
             cluster.startAll();
         }

@@ -48,7 +48,8 @@ final class WideForeignRowsTest {
     void aLargePageThatFitsIsRead() throws IOException, SQLException {
         write("large", "SELECT id, list_resize([]::TINYINT[], 1000, (id % 2)::TINYINT) a FROM range(8000) t(id)");
 
-        assertThat(sql.longValue("SELECT cardinality(a) FROM folders.main.large WHERE id = 7000")).isEqualTo(1000);
+        assertThat(sql.longValue("SELECT cardinality(a) FROM folders.main.large WHERE id = 7000"))
+                .isEqualTo(1000);
     }
 
     /** The narrow rows let the reader's batches grow to thousands of rows. */
@@ -58,7 +59,8 @@ final class WideForeignRowsTest {
                 CREATE TABLE tables.main.skewed AS SELECT id, repeat(true, IF(id > 16384, 8000, 1)) a
                 FROM (SELECT 16 * high + low id FROM UNNEST(sequence(0, 1535)) h(high), UNNEST(sequence(0, 15)) l(low))""");
 
-        assertThat(sql.longValue("SELECT cardinality(a) FROM tables.main.skewed WHERE id = 20000")).isEqualTo(8000);
+        assertThat(sql.longValue("SELECT cardinality(a) FROM tables.main.skewed WHERE id = 20000"))
+                .isEqualTo(8000);
     }
 
     /** The file is tiny, since its dictionary holds the long text once. */
@@ -66,7 +68,8 @@ final class WideForeignRowsTest {
     void soIsARunOfOneLongText() throws IOException, SQLException {
         write("texts", "SELECT id, [IF(id > 16384, repeat('x', 100000), '')] a FROM range(24576) t(id)");
 
-        assertThat(sql.longValue("SELECT length(a[1]) FROM folders.main.texts WHERE id = 20000")).isEqualTo(100_000);
+        assertThat(sql.longValue("SELECT length(a[1]) FROM folders.main.texts WHERE id = 20000"))
+                .isEqualTo(100_000);
     }
 
     private static void write(String table, String query) throws IOException, SQLException {

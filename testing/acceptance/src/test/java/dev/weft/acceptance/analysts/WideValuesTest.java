@@ -3,13 +3,13 @@ package dev.weft.acceptance.analysts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.extension.RegisterExtension;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -174,7 +174,8 @@ final class WideValuesTest {
                             == models.size());
 
             assertThat(cluster.nodes())
-                    .allSatisfy(node -> assertThat(node.anonymousBytes()).isLessThan(SmallestNodes.NODE_BYTES * 11 / 10));
+                    .allSatisfy(
+                            node -> assertThat(node.anonymousBytes()).isLessThan(SmallestNodes.NODE_BYTES * 11 / 10));
         } finally {
             models.forEach(model -> sql.execute("STOP TRAINING %s_job".formatted(model)));
         }

@@ -1,6 +1,5 @@
 package dev.weft.faults.nemesis;
 
-import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.record.Effect;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Recorder;
@@ -12,6 +11,7 @@ import dev.weft.faults.workload.Operator;
 import dev.weft.faults.workload.Transfers;
 import dev.weft.harness.Await;
 import dev.weft.harness.hostile.Attack;
+import dev.weft.harness.hostile.Excess;
 import dev.weft.harness.hostile.Siege;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.weft.faults.workload;
 
-import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Gateway;
@@ -12,6 +11,7 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
+import dev.weft.harness.hostile.Excess;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.weft.faults.workload;
 
-import dev.weft.harness.hostile.Excess;
 import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Gateway;
 import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.harness.Await;
+import dev.weft.harness.hostile.Excess;
 import dev.weft.harness.hostile.Target;
 import java.nio.file.Path;
 import java.util.List;

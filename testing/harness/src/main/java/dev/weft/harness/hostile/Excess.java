@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  */
 public enum Excess {
     WIDE_ROW(
-            "CREATE OR REPLACE TABLE counts AS SELECT id, repeat(id % 2, 10000) || repeat(0, 10000) a" + numbers(20_000),
+            "CREATE OR REPLACE TABLE counts AS SELECT id, repeat(id % 2, 10000) || repeat(0, 10000) a"
+                    + numbers(20_000),
             "SELECT cardinality(a) FROM counts WHERE id = 12000",
             "SELECT cardinality(a) FROM counts WHERE id % 20000 = 12000"),
 
@@ -37,7 +38,8 @@ public enum Excess {
             "SELECT max(cardinality(h)) FROM (SELECT numeric_histogram(100000, orderkey) h FROM tpch.tiny.orders GROUP BY custkey)"),
 
     IMPORTANCE_OF_LONG_ROWS(
-            "CREATE OR REPLACE TABLE bodies AS SELECT rpad(CAST(id AS varchar), 40000, 'x') body, id % 2 y" + numbers(8000),
+            "CREATE OR REPLACE TABLE bodies AS SELECT rpad(CAST(id AS varchar), 40000, 'x') body, id % 2 y"
+                    + numbers(8000),
             "CREATE OR REPLACE MODEL reader WITH (label = 'y', hidden = ARRAY[8], embed = ARRAY['body']) AS SELECT * FROM bodies",
             "TRAIN MODEL reader FOR 1 ITERATION",
             "SELECT * FROM TABLE(feature_importance('reader', TABLE(bodies)))"),
@@ -108,7 +110,8 @@ public enum Excess {
     }),
 
     DATE_PATTERNS(user -> user.runEach(
-            40, "SELECT length(format_datetime(now(), replace(rpad('', 250 + %d, 'x'), 'x', rpad('', 4000, 'H m '))))")),
+            40,
+            "SELECT length(format_datetime(now(), replace(rpad('', 250 + %d, 'x'), 'x', rpad('', 4000, 'H m '))))")),
 
     HEADER_OF_AN_IMPORT(user -> {
         user.run(tinyModel("empty", "", ""));
@@ -121,19 +124,24 @@ public enum Excess {
     CONSTANT_CAST(user -> user.runEach(
             4,
             "SELECT cardinality(CAST(json_parse(replace(replace('[' || rpad('', 300 + 100 * %d, 'x') || '{}]', 'x', rpad('', 1000, 'y')), 'y', '{},'))"
-                    + IntStream.range(0, 100).mapToObj("a%d bigint"::formatted).collect(joining(", ", " AS array(row(", "))))")))),
+                    + IntStream.range(0, 100)
+                            .mapToObj("a%d bigint"::formatted)
+                            .collect(joining(", ", " AS array(row(", "))))")))),
 
     LOOP_IN_A_LIBRARY("SELECT beta_cdf(1e30, 1e30, 0.5)"),
 
     /** It takes the memory for long statements, and its result is left unread. */
-    LONG_COMMENT(user -> user.leaveUnread("SELECT comment FROM tpch.sf1.orders /* %s */".formatted(",".repeat(500_000)))),
+    LONG_COMMENT(
+            user -> user.leaveUnread("SELECT comment FROM tpch.sf1.orders /* %s */".formatted(",".repeat(500_000)))),
 
     NEW_EXPRESSIONS(user -> user.runEach(
             25,
             IntStream.range(2, 62)
                     .mapToObj(each -> "sum(nationkey * %d" + each + ")")
                     .collect(joining(
-                            ", ", "WITH SESSION small_queries_on_gateway = false SELECT ", " FROM tpch.tiny.customer"))));
+                            ", ",
+                            "WITH SESSION small_queries_on_gateway = false SELECT ",
+                            " FROM tpch.tiny.customer"))));
 
     public static final String USER = "glutton";
     public static final String SCHEMA = "gluttony";
@@ -215,9 +223,11 @@ public enum Excess {
         frame.put(littleEndian(text.length() << 3 | raw, 3)).put(text.getBytes(UTF_8));
         for (int left = size - text.length(); left > 0; left -= runMax) {
             int last = left <= runMax ? 1 : 0;
-            frame.put(littleEndian(Math.min(left, runMax) << 3 | repeated | last, 3)).put((byte) 'x');
+            frame.put(littleEndian(Math.min(left, runMax) << 3 | repeated | last, 3))
+                    .put((byte) 'x');
         }
-        return URLEncoder.encode("$zstd:" + ISO_8859_1.decode(Base64.getUrlEncoder().encode(frame.flip())), UTF_8);
+        return URLEncoder.encode(
+                "$zstd:" + ISO_8859_1.decode(Base64.getUrlEncoder().encode(frame.flip())), UTF_8);
     }
 
     private static byte[] littleEndian(long value, int length) {

@@ -19,8 +19,8 @@ import java.util.regex.Pattern;
 /** An attack under way. It speaks HTTP by hand, so that it can stop anywhere. Closing it ends its statements and connections. */
 public final class Siege implements AutoCloseable {
     private static final Pattern NEXT = Pattern.compile("\"nextUri\":\"https?://[^/]*([^\"]*)\"");
-    private static final Pattern REFUSAL = Pattern.compile(
-            "(?s)(?:\\AHTTP/\\S+ [45].*?\r\n\r\n|\"error\":\\{\"message\":\")([^\"\r\n]{0,120})");
+    private static final Pattern REFUSAL =
+            Pattern.compile("(?s)(?:\\AHTTP/\\S+ [45].*?\r\n\r\n|\"error\":\\{\"message\":\")([^\"\r\n]{0,120})");
     private static final int REFUSALS_MAX = 8;
     private static final int PIECE = 32 << 10;
     private static final Duration PAUSE = Duration.ofMillis(50);

@@ -3,8 +3,6 @@ package dev.weft.training.job.records;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -12,6 +10,8 @@ import dev.weft.training.model.Model;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Versions;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a model takes of the catalog. A job's commits are never refused, so the room for them is counted from its start. */
@@ -20,8 +20,9 @@ public final class ModelFootprint {
     private static final int VERSION_BYTES = 800;
 
     /** Every write that grows the catalog asks for these, and snapshots share a job's recipe until its record changes. */
-    private static final LoadingCache<TrainingRecipe, Integer> RECIPE_BYTES =
-            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(recipe -> Json.write(recipe).length()));
+    private static final LoadingCache<TrainingRecipe, Integer> RECIPE_BYTES = CacheBuilder.newBuilder()
+            .weakKeys()
+            .build(CacheLoader.from(recipe -> Json.write(recipe).length()));
 
     private ModelFootprint() {}
 

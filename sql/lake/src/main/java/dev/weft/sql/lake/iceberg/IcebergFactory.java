@@ -224,7 +224,8 @@ public final class IcebergFactory implements ConnectorFactory {
             if (!(split instanceof IcebergSplit file)) {
                 return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
-            ConnectorSession limited = BatchLimit.of(checkFile(files.apply(session, credentials), file, columns), session);
+            ConnectorSession limited =
+                    BatchLimit.of(checkFile(files.apply(session, credentials), file, columns), session);
             ConnectorPageSource source =
                     base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
@@ -253,7 +254,11 @@ public final class IcebergFactory implements ConnectorFactory {
                     || part.parquetFileDecryptionData().isPresent()) {
                 return Integer.MAX_VALUE;
             }
-            return Footers.with(files, Location.of(part.path()), part.fileSize(), file -> file.check(
+            return Footers.with(
+                    files,
+                    Location.of(part.path()),
+                    part.fileSize(),
+                    file -> file.check(
                             (_, id) -> id.isEmpty() || read.contains(id.getAsInt()),
                             part.start(),
                             part.start() + part.length()));

@@ -70,8 +70,7 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                                     .formatted(name, type, location.fileName(), types.get(name)));
                         }
                     });
-            return file.check(
-                    (name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
+            return file.check((name, _) -> names.contains(name), part.getStart(), part.getStart() + part.getLength());
         });
     }
 }

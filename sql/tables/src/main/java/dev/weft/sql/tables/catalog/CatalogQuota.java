@@ -4,7 +4,6 @@ import static io.airlift.units.DataSize.succinctBytes;
 import static io.trino.spi.StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.Streams;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Entry;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +63,8 @@ public final class CatalogQuota {
         }
         written.forEach(entry -> requireModest(entry, before.get(entry.key())));
         Map<String, Long> toCome = ModelFootprint.bytesToCome(after);
-        long total = bytes(after.scan("")) + toCome.values().stream().mapToLong(Long::longValue).sum();
+        long total = bytes(after.scan(""))
+                + toCome.values().stream().mapToLong(Long::longValue).sum();
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
         }

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.admission;
 
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.training.scoring.CpuQuota;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -12,6 +13,9 @@ import java.util.function.LongSupplier;
  * node that is in debt.
  */
 public final class TokenBucketQuota implements CpuQuota {
+    /** A planning is held back only beyond this much processor time, which ordinary statements stay far below. */
+    public static final Duration FREE_PLANNING = Duration.ofSeconds(2);
+
     private static final double SHARE = 0.2;
 
     /** What long work gets even when brief work has taken the whole share. */

@@ -41,9 +41,6 @@ public final class QueryInspector implements Checkpoint.Inspector {
 
     private static final long FAILING_MILLIS_MAX = 2000;
 
-    /** Planning is charged to the quota only beyond this, which ordinary statements stay far below. */
-    private static final long FREE_CPU_NANOS = SECONDS.toNanos(2);
-
     private static final long HELD_NANOS_MAX = SECONDS.toNanos(30);
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(200);
 
@@ -55,7 +52,7 @@ public final class QueryInspector implements Checkpoint.Inspector {
         final String name = thread.getName();
         final long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
         volatile long askedNanos = System.nanoTime();
-        long chargedCpuNanos = THREADS.getCurrentThreadCpuTime() + FREE_CPU_NANOS;
+        long chargedCpuNanos = THREADS.getCurrentThreadCpuTime() + TokenBucketQuota.FREE_PLANNING.toNanos();
         boolean ended;
 
         /** A thread that passes checkpoints asks about its query regularly, so one that runs and does not is in a hot loop. */

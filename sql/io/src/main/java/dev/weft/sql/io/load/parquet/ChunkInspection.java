@@ -154,13 +154,13 @@ final class ChunkInspection {
 
     /** Returns the memory that reading a page takes. */
     private long inspect(PageHeader header, long start, long end) throws IOException {
-            int stored = header.getCompressed_page_size();
-            int expanded = header.getUncompressed_page_size();
-            require(stored >= 0 && stored <= end - start && expanded >= 0, "a page lies outside its column");
-            requireFit(Math.max(stored, expanded));
-            compareChecksum(header, start);
-            long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
-            requireFit(memory);
+        int stored = header.getCompressed_page_size();
+        int expanded = header.getUncompressed_page_size();
+        require(stored >= 0 && stored <= end - start && expanded >= 0, "a page lies outside its column");
+        requireFit(Math.max(stored, expanded));
+        compareChecksum(header, start);
+        long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
+        requireFit(memory);
         return memory;
     }
 

@@ -147,7 +147,8 @@ public final class ForeignParquet {
         long openBytes = 0;
         long rowBytes = 0;
         for (ColumnChunkMetadata chunk : group.columns()) {
-            ChunkInspection.Demand demand = pagesOf(chunk, ParquetLimits.PAGE_BYTES).demand();
+            ChunkInspection.Demand demand =
+                    pagesOf(chunk, ParquetLimits.PAGE_BYTES).demand();
             openBytes += demand.pageBytes() + Math.min(bufferBytes, chunk.getTotalSize());
             ParquetLimits.requireFit(openBytes, ParquetLimits.FILE_BYTES, "its pages are");
             ParquetLimits.requireFit(demand.rowBytes(), ParquetLimits.PAGE_BYTES - rowBytes, "its rows may be");

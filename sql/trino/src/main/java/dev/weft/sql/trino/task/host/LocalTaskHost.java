@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import com.google.inject.Singleton;
+import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import io.airlift.units.DataSize;
 import io.trino.Session;
@@ -51,6 +52,9 @@ final class LocalTaskHost implements TaskHost {
         return heavy.get(() -> {
             Session session =
                     update.session().toSession(properties, update.extraCredentials(), update.exchangeEncryptionKey());
+            if (!QueryOrigin.isSystem(session)) {
+                heavy.holdToQuota();
+            }
             return tasks.get()
                     .updateTask(
                             session,

@@ -16,8 +16,9 @@ import java.util.function.Supplier;
 
 /**
  * Takes planning and parsing off the virtual threads, which are never preempted, and on which the node also answers
- * heartbeats. The time is charged to the queries' quota but never held back: the debt holds back the tasks themselves.
- * Planning evaluates the rows of a {@code VALUES}, which can take for ever, so work that overruns gives up its place.
+ * heartbeats. The time is charged to the queries' quota but as a rule not held back: the debt holds back the tasks themselves.
+ * Planning evaluates the rows of a {@code VALUES}, which can take for ever, so work that overruns gives up its place, and a
+ * client's is then held to the quota.
  */
 @Singleton
 final class PlanningThreads {
@@ -25,6 +26,11 @@ final class PlanningThreads {
     private static final Duration PLACE_TIME_MAX = Duration.ofSeconds(1);
 
     private final TurnRunner threads;
+
+    /** It has cores of its own, since work that waits for the quota keeps its core, and training's scans must not wait with it. */
+    private final TurnRunner held;
+
+    private final TokenBucketQuota quota;
     private final Semaphore places;
     private final CpuAccount account;
 
@@ -33,7 +39,14 @@ final class PlanningThreads {
         // Threads are few, because each runnable one gets as much of a core as training does.
         this.places = new Semaphore(4 + 4 * node.self().cores(), true);
         this.threads = new TurnRunner("task-work", node.self().cores(), () -> 0);
+        this.held = new TurnRunner("task-work", node.self().cores(), quota::waitNanos);
+        this.quota = quota;
         this.account = quota.forOverhead();
+    }
+
+    /** Says that the rest of the current work is a client's, which must keep to the quota if it goes on for long. */
+    void holdToQuota() {
+        held.takeOverAfter(TokenBucketQuota.FREE_PLANNING, quota::charge);
     }
 
     <T> T get(Supplier<T> work) {
