@@ -12,8 +12,8 @@
 
 **Fix.** No operation is taken away. `ServedTables` puts itself between the connector and S3, below the keys that a service hands out, and narrows each deletion by folder to the files that `ServedFolder` finds to be the table's, by the rules that hold without a service. `DROP TABLE` and `DROP SCHEMA ... CASCADE` take one path for all three kinds of service: Weft lists the table's own files, has the service forget the table, and deletes them. Where a folder holds versions of two tables, a drop deletes only what its table names, and a search for orphans is refused. The same access to the files lets Weft compare checksums.
 
-All this was tried only against the stand-in for a REST server. No Hive metastore, Glue or handed-out key was tried, and so neither was the narrowed removal of the folder of a materialized view or of a damaged table, which only those two services ask for. `expire_snapshots` still deletes the files that only the expired snapshots name, wherever they are. Two entries of a service that name the very same table cannot be told from one.
+All this was tried only against the stand-in for a REST server. No Hive metastore, real Glue or handed-out key was tried, and neither was the narrowed removal of the folder of a materialized view. Two entries of a service that name the very same table cannot be told from one.
 
 **Cost.** A drop and a search for orphans list the table's folder and read each of its versions. A drop needs keys that may list and delete there, and leaves the files that the table keeps outside its folder, or all that remain if the gateway dies halfway. A table of Amazon's S3 Tables, whose bucket holds nothing else, is still purged by the service. Parquet pages that have checksums are read twice.
 
-**Second look.** By reading, **one case still loses data.** With a Hive metastore or Glue, a table whose versions are all gone is dropped by its folder. If another table has since been made there, `ServedFolder` sees the versions of only one table, takes them for the dropped one's, and deletes that other table. That is [an open bug](drop-of-a-damaged-table-deletes-its-successor.md).
+**Second look.** Three cases still lost data, and are now mended: [a damaged table](drop-of-a-damaged-table-deletes-its-successor.md), [a copied one](copy-in-a-catalog-service-destroyed-its-original.md) and [expired snapshots](expired-snapshots-took-other-tables-files.md).

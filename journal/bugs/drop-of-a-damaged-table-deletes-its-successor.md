@@ -1,16 +1,15 @@
-# Through a Hive metastore or Glue, dropping a table that has lost all its versions deletes a later table in the same folder
+# Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder
 
 - **Area:** files
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `ServedFolderTest.aTableThatHasLostItsVersionsSparesALaterOneInItsFolder`
-- **Known issue:** With a Hive metastore or Glue, `DROP TABLE` of an Iceberg table whose metadata is gone deletes any one other table that has since been made in the same folder. Remove such an entry in the service itself.
+- **Test:** `OtherPeoplesFilesTest.aTableThatHasLostItsVersionsSparesALaterOneInItsFolder`
 
-**How it showed.** By reading. The test shows that the other table's version and data file are chosen for deletion; no Hive metastore or Glue was run.
+**How it showed.** It was found by reading. With a stand-in for Glue whose table names a version that is gone, `DROP TABLE` deleted all files of the table that had been made in that folder since.
 
-**Cause.** The connector drops a damaged table by its folder. [The guard for that](catalog-service-deletes-foreign-files.md) takes a folder to be shared only if it holds versions of two tables, and here it holds those of one.
+**Cause.** The connector drops a damaged table by its folder. [The guard for that](catalog-service-deletes-foreign-files.md) takes a folder to be shared only if it holds versions of two tables, and here it held those of one.
 
-**Fix.** None has been tried. A damaged table cannot say which versions are its own, so its drop should delete nothing while the folder holds one that can be read.
+**Fix.** A damaged table cannot say which files are its own, so `ServedTables` only has the service forget it. That holds for `DROP SCHEMA ... CASCADE` too. The earlier test asked only which files a folder's listing chooses; this one runs the statement. Two cousins were [a copied table](copy-in-a-catalog-service-destroyed-its-original.md) and [expired snapshots](expired-snapshots-took-other-tables-files.md). No Hive metastore was run.
 
-**Cost.** None.
+**Cost.** Whatever files a damaged table still has stay, and must be deleted by hand.

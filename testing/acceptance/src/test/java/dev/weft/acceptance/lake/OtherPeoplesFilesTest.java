@@ -574,6 +574,73 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void aTableThatHasLostItsVersionsSparesALaterOneInItsFolder() throws IOException {
+        try (var lake = Warehouse.attach("succeeded", "iceberg", "s3");
+                var glue = new OneTableGlue(
+                        lake.location() + "/t/metadata/00000-%s.metadata.json".formatted(UUID.randomUUID()))) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Map<String, Integer> later = lake.files();
+            lake.execute(glue.attachment("succeeded", keys(s3.endpoint())));
+            lake.execute("DROP TABLE succeeded.main.t");
+            lake.refuses("TABLE succeeded.main.t", "does not exist");
+            assertThat(lake.files()).isEqualTo(later);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "sweep"})
+    void aCopyThatACatalogServiceKnowsNeverTouchesItsOriginal(String attempt) throws IOException {
+        String name = "copy_to_" + attempt;
+        try (var lake = Warehouse.attach(name, "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE original AS SELECT 1 x");
+            Command.run("cp", "-r", lake.folder() + "/original", lake.folder() + "/t")
+                    .orThrow();
+            lake.execute("INSERT INTO original VALUES 2");
+            for (Path file : filesIn(lake.folder())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            }
+            Map<String, Integer> both = lake.files();
+            lake.execute(glue.attachment(name, keys(s3.endpoint())));
+            if (attempt.equals("drop")) {
+                lake.execute("DROP TABLE %s.main.t".formatted(name));
+            } else {
+                lake.refuses("ALTER TABLE %s.main.t EXECUTE remove_orphan_files".formatted(name), "copied or moved");
+                lake.refuses("INSERT INTO %s.main.t VALUES 3".formatted(name), "copied or moved");
+                lake.refuses("CREATE OR REPLACE TABLE %s.main.t AS SELECT 3 x".formatted(name), "copied or moved");
+            }
+            assertThat(lake.files()).isEqualTo(both);
+        }
+    }
+
+    @Test
+    void expiredSnapshotsOfACatalogServicesTableTakeNoFileOutsideItsFolderWithThem() throws IOException {
+        try (var lake = Warehouse.attach("expiring", "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE original AS SELECT 1 x");
+            Map<String, Integer> original = lake.files();
+            // Such a table, which begins with another's files, is what Spark's procedure "snapshot" makes.
+            lake.write(
+                    "t/metadata/v1.metadata.json",
+                    Files.readString(lake.place("original/metadata/v1.metadata.json"))
+                            .replace("/original\"", "/t\""));
+            lake.execute(glue.attachment("expiring", keys(s3.endpoint())));
+            lake.execute("INSERT INTO expiring.main.t VALUES 2");
+            lake.execute("DELETE FROM expiring.main.t");
+            lake.execute("INSERT INTO expiring.main.t VALUES 3");
+            for (Path file : filesIn(lake.folder().resolve("t/metadata"))) {
+                if (file.toString().endsWith(".json")) {
+                    Files.writeString(file, Files.readString(file).replaceAll("-ms\":\\d{13}", "-ms\":1000000000000"));
+                }
+            }
+            lake.execute("ALTER TABLE expiring.main.t EXECUTE expire_snapshots");
+            assertThat(lake.files()).containsAllEntriesOf(original);
+            assertThat(filesIn(lake.folder().resolve("t/data"))).hasSize(1);
+            assertThat(lake.session().column("TABLE expiring.main.t")).containsExactly(3);
+        }
+    }
+
+    @Test
     void aPageThatDoesNotMatchItsChecksumIsRefusedThroughACatalogServiceToo() throws IOException {
         try (var lake = Warehouse.attach("summed", "iceberg", "s3")) {
             createWithFlippedBit(lake);

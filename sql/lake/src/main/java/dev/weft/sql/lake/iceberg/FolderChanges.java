@@ -29,7 +29,7 @@ final class FolderChanges {
             "remove_orphan_files");
 
     /** The calls that begin a change to an existing table, whose handle they are given. */
-    private static final Set<String> CHANGES_TO_A_TABLE = Set.of(
+    static final Set<String> CHANGES_TO_A_TABLE = Set.of(
             "beginInsert",
             "beginMerge",
             "executeDelete",
@@ -51,7 +51,7 @@ final class FolderChanges {
             "dropDefaultValue",
             "dropNotNullConstraint");
 
-    private static final Set<String> CREATIONS = Set.of("createTable", "beginCreateTable");
+    static final Set<String> CREATIONS = Set.of("createTable", "beginCreateTable");
 
     /** The calls that go on with a change which one of the others has begun. */
     private static final Set<String> LATER_STEPS = Set.of(

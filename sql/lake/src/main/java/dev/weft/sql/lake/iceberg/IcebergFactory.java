@@ -82,6 +82,8 @@ public final class IcebergFactory implements ConnectorFactory {
             StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
+            // A deletion must be made by the thread that knows whose files it may take.
+            settings.put("iceberg.file-delete-threads", "0");
             var service = new ServedTables();
             Connector connector =
                     IcebergConnectorFactory.createConnector(catalog, settings, context, service, Optional.empty());

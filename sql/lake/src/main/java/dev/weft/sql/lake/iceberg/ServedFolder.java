@@ -37,6 +37,12 @@ record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEn
         return new ServedFolder(files, location, entries);
     }
 
+    /** Whether a file is below a folder. Programs write the same bucket as s3://, s3a:// or s3n://. */
+    static boolean holds(Location folder, Location file) {
+        return file.host().equals(folder.host())
+                && ("/" + file.path()).startsWith(("/" + folder.path()).replaceFirst("/*$", "/"));
+    }
+
     /** The files that a search for orphans may delete, if the table does not name them. */
     List<FileEntry> filesOfIcebergWriters() {
         if (mayBeShared()) {

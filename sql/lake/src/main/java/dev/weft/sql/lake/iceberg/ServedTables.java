@@ -15,36 +15,44 @@ import io.trino.filesystem.TrinoFileSystemFactory;
 import io.trino.filesystem.s3.FileSystemS3;
 import io.trino.filesystem.s3.S3FileSystemModule;
 import io.trino.metastore.TableInfo;
+import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergErrorCode;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
 import io.trino.plugin.iceberg.IcebergTableCredentials;
 import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.plugin.iceberg.IcebergTableName;
 import io.trino.plugin.iceberg.catalog.TrinoCatalog;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
 import io.trino.plugin.iceberg.procedure.IcebergTableExecuteHandle;
-import io.trino.plugin.iceberg.procedure.IcebergTableProcedureId;
+import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableMetadata;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by folder in
  * three ways, and each is narrowed to what {@link ServedFolder} allows: it drops a table, it searches for orphans, and it removes the
- * folder of a materialized view or of a damaged table.
+ * folder of a materialized view. It also deletes whatever expired snapshots name, which is narrowed to the table's folder.
  */
 final class ServedTables extends AbstractConfigurationAwareModule {
     /** It is bound during a search for orphans. Every other listing, such as the check that a folder is empty, must see all files. */
     private static final ScopedValue<Boolean> SEEKING_ORPHANS = ScopedValue.newInstance();
+
+    /** The folder of the table whose snapshots are expiring. */
+    private static final ScopedValue<Location> EXPIRING = ScopedValue.newInstance();
 
     /** Amazon's S3 Tables keeps each table in a bucket of its own with this ending, which only the service can list or empty. */
     private static final String MANAGED_BUCKET = "--table-s3";
@@ -86,10 +94,18 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             if (method.getName().equals("dropSchema") && (boolean) arguments[2]) {
                 dropTablesOf(metadata, (ConnectorSession) arguments[0], (String) arguments[1]);
             }
+            if (FolderChanges.CHANGES_TO_A_TABLE.contains(method.getName())
+                    || FolderChanges.CREATIONS.contains(method.getName())) {
+                checkIsNoCopy(metadata, arguments);
+            }
             if (method.getName().equals("executeTableExecute")
-                    && arguments[1] instanceof IcebergTableExecuteHandle execution
-                    && execution.procedureId() == IcebergTableProcedureId.REMOVE_ORPHAN_FILES) {
-                return ScopedValue.where(SEEKING_ORPHANS, true).call(() -> Overlay.call(metadata, method, arguments));
+                    && arguments[1] instanceof IcebergTableExecuteHandle execution) {
+                ScopedValue.CallableOp<Object, Throwable> procedure = () -> Overlay.call(metadata, method, arguments);
+                return switch (execution.procedureId()) {
+                    case REMOVE_ORPHAN_FILES -> ScopedValue.where(SEEKING_ORPHANS, true).call(procedure);
+                    case EXPIRE_SNAPSHOTS -> ScopedValue.where(EXPIRING, Location.of(execution.tableLocation())).call(procedure);
+                    default -> procedure.call();
+                };
             }
             return Overlay.call(metadata, method, arguments);
         });
@@ -102,6 +118,12 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                         ServedFolder.list(files, (Location) arguments[0]).ownFiles(Set.of()));
                 return null;
             }
+            if (method.getName().startsWith("deleteFile") && EXPIRING.isBound()) {
+                files.deleteFiles(TableFolder.filesToDelete(arguments).stream()
+                        .filter(file -> ServedFolder.holds(EXPIRING.get(), file))
+                        .toList());
+                return null;
+            }
             if (method.getName().equals("listFiles") && SEEKING_ORPHANS.isBound()) {
                 return LakeFolder.iterate(
                         ServedFolder.list(files, (Location) arguments[0]).filesOfIcebergWriters());
@@ -110,10 +132,49 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         });
     }
 
-    /** The service is only told to forget the table, since one that is asked to delete its files may empty the whole folder. */
+    /** Refuses to change or replace a table that would write its versions among those of its original. */
+    private void checkIsNoCopy(ConnectorMetadata metadata, Object[] arguments) {
+        var session = (ConnectorSession) arguments[0];
+        for (Object argument : arguments) {
+            Object handle = argument instanceof ConnectorTableMetadata replacement
+                    ? metadata.getTableHandle(session, replacement.getTable(), Optional.empty(), Optional.empty())
+                    : argument;
+            if (handle instanceof IcebergTableHandle named
+                    && !IcebergTableName.isMaterializedViewStorage(named.getTableName())) {
+                try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+                    BaseTable table = catalogs.get().create(session.getIdentity()).loadTable(session, named.getSchemaTableName());
+                    if (isCopy(table.operations().current())) {
+                        throw new TrinoException(
+                                StandardErrorCode.NOT_SUPPORTED,
+                                "The table " + named.getSchemaTableName() + " was copied or moved from " + table.location()
+                                        + " and still names the files there, so it cannot be changed; copy it with CREATE TABLE AS");
+                    }
+                }
+            }
+        }
+    }
+
+    /** Whether a table's current version is neither in its folder nor where it says that its versions go. */
+    private static boolean isCopy(TableMetadata table) {
+        return table.metadataFileLocation() != null
+                && Stream.of(table.location(), table.property(TableFolder.METADATA_PATH, table.location()))
+                        .noneMatch(folder ->
+                                ServedFolder.holds(Location.of(folder), Location.of(table.metadataFileLocation())));
+    }
+
+    /**
+     * The service is only told to forget the table, since one that is asked to delete its files may empty the whole folder. A damaged
+     * table cannot say which files are its own, and a copy names those of its original, so all their files stay.
+     */
     private void dropTable(ConnectorMetadata metadata, ConnectorSession session, ConnectorTableHandle handle) {
-        if (!(handle instanceof IcebergTableHandle named)
-                || Location.of(named.getTableLocation()).host().orElse("").endsWith(MANAGED_BUCKET)) {
+        if (handle instanceof CorruptedIcebergTableHandle damaged) {
+            try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+                catalogs.get().create(session.getIdentity()).unregisterTable(session, damaged.schemaTableName());
+            }
+            return;
+        }
+        var named = (IcebergTableHandle) handle;
+        if (Location.of(named.getTableLocation()).host().orElse("").endsWith(MANAGED_BUCKET)) {
             metadata.dropTable(session, handle);
             return;
         }
@@ -121,8 +182,10 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             TrinoCatalog catalog = catalogs.get().create(session.getIdentity());
             BaseTable table = catalog.loadTable(session, named.getSchemaTableName());
             TrinoFileSystem files = files(session, Optional.of(IcebergTableCredentials.forFileIO(table.io())));
-            List<Location> own = ServedFolder.list(files, Location.of(table.location()))
-                    .filesOf(table.operations().current());
+            TableMetadata version = table.operations().current();
+            List<Location> own = isCopy(version)
+                    ? List.of()
+                    : ServedFolder.list(files, Location.of(table.location())).filesOf(version);
             catalog.unregisterTable(session, named.getSchemaTableName());
             files.deleteFiles(own);
         } catch (IOException e) {

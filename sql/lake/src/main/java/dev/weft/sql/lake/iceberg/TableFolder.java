@@ -63,7 +63,7 @@ record TableFolder(LakeFolder catalog, Location location) {
     private static final List<String> DATA_PATHS =
             List.of("write.data.path", "write.object-storage.path", "write.folder-storage.path");
 
-    private static final String METADATA_PATH = "write.metadata.path";
+    static final String METADATA_PATH = "write.metadata.path";
 
     static TableFolder of(LakeFolder catalog, String table) {
         return new TableFolder(catalog, catalog.locate(table));
@@ -276,14 +276,18 @@ record TableFolder(LakeFolder catalog, Location location) {
             TrinoFileSystem all, BiConsumer<String, Object[]> check, Consumer<List<Location>> deletion) {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().startsWith("deleteFile")) {
-                Stream<?> files =
-                        arguments[0] instanceof Collection<?> several ? several.stream() : Stream.of(arguments);
-                deletion.accept(files.map(Location.class::cast).toList());
+                deletion.accept(filesToDelete(arguments));
                 return null;
             }
             check.accept(method.getName(), arguments);
             return Overlay.call(all, method, arguments);
         });
+    }
+
+    /** @param arguments those of a file system's {@code deleteFile} or {@code deleteFiles} */
+    static List<Location> filesToDelete(Object[] arguments) {
+        Stream<?> files = arguments[0] instanceof Collection<?> several ? several.stream() : Stream.of(arguments);
+        return files.map(Location.class::cast).toList();
     }
 
     static FileIO io(TrinoFileSystem files) {
