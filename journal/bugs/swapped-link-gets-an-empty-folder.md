@@ -1,16 +1,15 @@
-# A link that is swapped in while a node makes a folder can get an empty folder made outside the catalog
+# A link that was swapped in while a node made a folder could get an empty folder made outside the catalog
 
 - **Area:** access
 - **Class:** HOLE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `LakeFolderTest.aLinkThatIsSwappedInDuringAWriteGetsNoFolder`
-- **Known issue:** Someone who can write to an attached shared folder can, by swapping a symbolic link in at the right instant, make a node create an empty folder outside it. No file can be read, written or deleted that way.
+- **Test:** `LakeFolderTest.aLinkThatIsSwappedInDuringAWriteGetsNoFolder`, `LakeFolderTest.aLinkThatIsSwappedInDuringACommitGetsNoFile`
 
-**How it showed.** The test opens a table's folder, replaces it by a link, and lets the write go on. The folder `data` appears where the link leads. No file is written there, since files are opened from the folder's descriptor.
+**How it showed.** The test opens a table's folder, replaces it by a link, and lets the write go on. The folder `data` appeared where the link led.
 
-**Cause.** Java can make a folder only by its path.
+**Cause.** Java can make a folder only by its path. The same holds for the hard link by which a commit publishes its file, so by reading a swap between that call's two lookups could put a version of a table outside.
 
-**Fix.** None yet. Making the folder elsewhere and moving it in by descriptors would replace an empty folder that another writer of the same statement has just opened. The system call `mkdirat` would do, but Java does not give out a folder's descriptor.
+**Fix.** `FolderDescriptor` opens each folder of the path with `openat`, refusing links, and calls `mkdirat` or `linkat` there. A write whose folder has been swapped now fails, which the test allows; what it asserts is unchanged. The second test was seen to fail with the link made by its path again. The flags for Arm and POWER processors were not run.
 
-**Cost.** None.
+**Cost.** Making a folder and publishing a file each open the path once more. Writing to an attached folder needs Linux, as Weft does anyway.

@@ -191,7 +191,7 @@ final class SharedFileSystem implements TrinoFileSystem {
                     StandardErrorCode.PERMISSION_DENIED,
                     root + " leads to another folder than when it was attached; if that is meant, attach it again");
         }
-        var folder = new OpenFolder(root, (SecureDirectoryStream<Path>) Files.newDirectoryStream(realRoot));
+        var folder = new OpenFolder(realRoot, realRoot, (SecureDirectoryStream<Path>) Files.newDirectoryStream(realRoot));
         for (int depth = root.getNameCount(); depth < path.getNameCount(); depth++) {
             try (OpenFolder parent = folder) {
                 if (forWriting) {
@@ -203,8 +203,12 @@ final class SharedFileSystem implements TrinoFileSystem {
         return folder;
     }
 
-    /** A folder whose entries are reached through its descriptor, and not by their paths. */
-    record OpenFolder(Path path, SecureDirectoryStream<Path> entries) implements AutoCloseable {
+    /**
+     * A folder whose entries are reached through its descriptor, and not by their paths.
+     *
+     * @param root the catalog's folder, by a path without links
+     */
+    record OpenFolder(Path root, Path path, SecureDirectoryStream<Path> entries) implements AutoCloseable {
         Optional<BasicFileAttributes> find(Path name) throws IOException {
             try {
                 return Optional.of(entries.getFileAttributeView(name, BasicFileAttributeView.class, NOFOLLOW_LINKS)
@@ -232,19 +236,24 @@ final class SharedFileSystem implements TrinoFileSystem {
             if (findPlain(name).filter(BasicFileAttributes::isRegularFile).isPresent()) {
                 throw new NotDirectoryException(path.resolve(name) + " is a file, and not a folder");
             }
-            return new OpenFolder(path.resolve(name), entries.newDirectoryStream(name, NOFOLLOW_LINKS));
+            return new OpenFolder(root, path.resolve(name), entries.newDirectoryStream(name, NOFOLLOW_LINKS));
         }
 
-        /** Java can make a folder only by its path. At worst a link that is swapped in just then gets an empty folder. */
         void ensureFolder(Path name) throws IOException {
             if (find(name).isEmpty()) {
-                try {
-                    Files.createDirectory(path.resolve(name));
+                try (var self = FolderDescriptor.open(root, path)) {
+                    self.createFolder(name);
                 } catch (FileAlreadyExistsException _) {
                     // Another writer of the same statement was first.
                 }
             }
             sync();
+        }
+
+        void link(Path name, Path existing) throws IOException {
+            try (var self = FolderDescriptor.open(root, path)) {
+                self.createLink(name, existing);
+            }
         }
 
         FileChannel open(Path name, OpenOption... options) throws IOException {
@@ -421,7 +430,7 @@ final class SharedFileSystem implements TrinoFileSystem {
                     if (replace) {
                         folder.entries().move(draft, folder.entries(), path.getFileName());
                     } else {
-                        Files.createLink(path, path.resolveSibling(draft));
+                        folder.link(path.getFileName(), draft);
                     }
                 } finally {
                     folder.delete(draft);

@@ -2,12 +2,13 @@ package dev.weft.sql.lake.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
-import dev.weft.knownbugs.KnownBug;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,15 +82,35 @@ final class LakeFolderTest {
     }
 
     @Test
-    @KnownBug(value = "swapped-link-gets-an-empty-folder", failsWith = "a folder outside the catalog")
     void aLinkThatIsSwappedInDuringAWriteGetsNoFolder() throws IOException {
         Path outside = Files.createDirectory(dir.resolve("outside"));
         try (var table = new SharedFileSystem(dir.resolve("lake")).open(dir.resolve("lake/t"), true)) {
             Files.move(table.path(), dir.resolve("lake/moved"));
             Files.createSymbolicLink(table.path(), outside);
-            table.ensureFolder(Path.of("data"));
+            catchIOException(() -> table.ensureFolder(Path.of("data")));
         }
         assertThat(outside).as("a folder outside the catalog").isEmptyDirectory();
+    }
+
+    @Test
+    void aLinkThatIsSwappedInDuringACommitGetsNoFile() throws IOException {
+        Path outside = Files.createDirectory(dir.resolve("outside"));
+        Files.writeString(outside.resolve("draft"), "canary");
+        try (var metadata = new SharedFileSystem(dir.resolve("lake")).open(dir.resolve("lake/t/metadata"), true)) {
+            Files.move(metadata.path(), dir.resolve("lake/moved"));
+            Files.createSymbolicLink(metadata.path(), outside);
+            catchIOException(() -> metadata.link(Path.of("version"), Path.of("draft")));
+        }
+        assertThat(outside.resolve("version")).doesNotExist();
+    }
+
+    @Test
+    void aNameIsPublishedOnlyOnce() throws IOException {
+        assertThat(lake.publish(at("t/metadata/v1"), new byte[] {1})).isTrue();
+        assertThat(lake.publish(at("t/metadata/v1"), new byte[] {2})).isFalse();
+        assertThat(lake.read(at("t/metadata/v1"))).containsExactly(1);
+        assertThatThrownBy(() -> lake.publish(at("t/metadata/" + "long".repeat(100)), new byte[1]))
+                .isInstanceOf(FileSystemException.class);
     }
 
     @Test
