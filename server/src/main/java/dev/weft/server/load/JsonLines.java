@@ -2,13 +2,12 @@ package dev.weft.server.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.text.JsonRows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,15 +19,12 @@ import java.util.regex.Pattern;
 final class JsonLines extends InputStream {
     private static final Pattern OBJECTS = Pattern.compile("\\s*(\\[\\s*)?\\{\\s*[\"}]");
     private static final Pattern ALREADY_LINES = Pattern.compile("\\s*\\{[^\\n]*\\}[ \\t\\r]*(\\n|\\z)");
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .build();
 
     private final JsonParser parser;
     private InputStream line = InputStream.nullInputStream();
 
     private JsonLines(InputStream input) throws IOException {
-        parser = JSON.createParser(new InputStreamReader(input, UTF_8.newDecoder()));
+        parser = JsonRows.JSON.createParser(new InputStreamReader(input, UTF_8.newDecoder()));
     }
 
     static boolean isJson(TextInput input) {
@@ -75,7 +71,7 @@ final class JsonLines extends InputStream {
 
     private byte[] copyValue() throws IOException {
         var bytes = new ByteArrayOutputStream();
-        try (JsonGenerator copy = JSON.createGenerator(bytes)) {
+        try (JsonGenerator copy = JsonRows.JSON.createGenerator(bytes)) {
             do {
                 if (parser.currentToken().isNumeric()) {
                     copy.writeNumber(parser.getText());

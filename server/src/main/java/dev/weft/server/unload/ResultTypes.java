@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.weft.server.cli.CommandException;
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.ValueSyntax;
+import io.airlift.slice.Slices;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
@@ -115,6 +117,18 @@ final class ResultTypes {
             throw new CommandException("a file cannot hold a row with two fields of one name; cast it in a --query");
         }
         return row;
+    }
+
+    /** Returns the text of a JSON value, unless a load would refuse it. */
+    static String loadableJson(String text) {
+        try {
+            ValueSyntax.json(Slices.utf8Slice(text));
+            return text;
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(
+                    "a JSON value has a key twice or is too large to be read back; convert it in a --query with json_format",
+                    e);
+        }
     }
 
     /**

@@ -3,9 +3,12 @@ package dev.weft.server.unload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.base.Utf8;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.shell.OutputFormat;
+import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.text.ValueSyntax;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
@@ -51,7 +54,12 @@ final class TextSink implements RowSink {
 
     @Override
     public void write(List<?> row) throws IOException {
-        out.write(csv ? csvLine(row) : Json.write(fields(names, types, row)));
+        String record = csv ? csvLine(row) : Json.write(fields(names, types, row));
+        if (Utf8.encodedLength(record) >= Uploads.PIECE_BYTES_MAX) {
+            throw new CommandException("a row is longer than the %d MB that can be read back from text; unload to Parquet"
+                    .formatted(Uploads.PIECE_BYTES_MAX >> 20));
+        }
+        out.write(record);
         out.write('\n');
     }
 
@@ -76,7 +84,9 @@ final class TextSink implements RowSink {
     }
 
     private static Object csvText(Type type, Object result) {
-        Object value = type.equals(ResultTypes.JSON) ? result : json(type, result);
+        Object value = result != null && type.equals(ResultTypes.JSON)
+                ? ResultTypes.loadableJson((String) result)
+                : json(type, result);
         return switch (value) {
             case List<?> _, Map<?, ?> _ -> Json.write(value);
             case RawValue number -> number.rawValue();
@@ -98,6 +108,8 @@ final class TextSink implements RowSink {
             return null;
         }
         return switch (type) {
+            case ArrayType _ when ((List<?>) value).size() > ValueSyntax.ELEMENTS_MAX ->
+                throw new CommandException("an array has more elements than can be read back from text; unload to Parquet");
             case ArrayType array ->
                 ((List<?>) value)
                         .stream()
@@ -116,7 +128,7 @@ final class TextSink implements RowSink {
                     throw new CommandException("the JSON value null would be read back as NULL; unload to Parquet,"
                             + " or convert it in a --query with nullif(column, JSON 'null')");
                 }
-                yield new RawValue((String) value);
+                yield new RawValue(ResultTypes.loadableJson((String) value));
             }
             case RowType row ->
                 fields(

@@ -1,5 +1,7 @@
 package dev.weft.server.unload;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.base.DurableFiles;
@@ -15,11 +17,17 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -69,21 +77,18 @@ public final class UnloadCommand implements Callable<Integer> {
             format = name.equals("-") ? Format.CSV : formatOf(name);
         }
         Path file = Path.of(name);
-        if (name.equals("-") || OPEN_FILE.matcher(name).matches() || Files.exists(file) && !Files.isRegularFile(file)) {
+        // A link keeps leading to the file, and the file keeps its permissions.
+        Path target = behindLinks(file);
+        if (name.equals("-") || isOpenFile(target) || Files.exists(file) && !Files.isRegularFile(file)) {
             var stream = name.equals("-") ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name, true);
             server.once(gateway -> unload(gateway, stream), () -> "The output is incomplete");
             return 0;
         }
-        // A link keeps leading to the file, and the file keeps its permissions.
-        Path target = behindLinks(file);
         Path partial = target.resolveSibling(
                 target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         long rows = server.inTurn(gateway -> {
-            try (OutputStream out = Files.newOutputStream(partial)) {
-                if (Files.exists(target)) {
-                    Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(target));
-                }
+            try (OutputStream out = createDraft(partial, target)) {
                 return unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
             }
         });
@@ -93,14 +98,42 @@ public final class UnloadCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Where a name leads, even if no file is there yet. For links that form a loop, {@code toRealPath} throws. */
+    /** Where a name leads, even if no file is there yet. */
     private static Path behindLinks(Path name) throws IOException {
-        if (!Files.notExists(name)) {
-            return name.toRealPath();
+        Path path = name.toAbsolutePath();
+        while (!isOpenFile(path) && Files.isSymbolicLink(path)) {
+            try {
+                // This throws for a loop, and for another user's link that the system would not follow, as in /tmp.
+                Files.readAttributes(path, BasicFileAttributes.class);
+            } catch (NoSuchFileException _) {
+                // The file is still to be made.
+            }
+            path = path.resolveSibling(Files.readSymbolicLink(path));
         }
-        return Files.isSymbolicLink(name)
-                ? behindLinks(name.resolveSibling(Files.readSymbolicLink(name)))
-                : name.toAbsolutePath();
+        return path;
+    }
+
+    private static boolean isOpenFile(Path path) {
+        return OPEN_FILE.matcher(path.normalize().toString()).matches();
+    }
+
+    /** Makes a new file, whatever someone has put under its name, that is at no moment open to more users than the target. */
+    private static OutputStream createDraft(Path draft, Path target) throws IOException {
+        Files.deleteIfExists(draft);
+        if (!Files.exists(target)) {
+            return Files.newOutputStream(draft, CREATE_NEW);
+        }
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(target);
+        OutputStream out = Channels.newOutputStream(Files.newByteChannel(
+                draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)));
+        try {
+            // The umask may have taken some away.
+            Files.setPosixFilePermissions(draft, permissions);
+            return out;
+        } catch (IOException e) {
+            out.close();
+            throw e;
+        }
     }
 
     private long unload(Gateway gateway, OutputStream out) throws IOException, InterruptedException {

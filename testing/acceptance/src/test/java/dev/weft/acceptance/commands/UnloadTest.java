@@ -126,6 +126,35 @@ final class UnloadTest {
         assertThat(dir.resolve("tomorrow.csv")).hasContent("x\n1\n");
     }
 
+    @Test
+    void aLinkThatIsPlantedUnderTheNameOfTheDraftIsNotWrittenThrough() throws IOException {
+        Path victim = Files.writeString(dir.resolve("victim"), "the only copy");
+        unloadInShell("ln -s victim rows.csv.$$.partial; exec \"$@\" rows.csv");
+        assertThat(victim).hasContent("the only copy");
+        assertThat(dir.resolve("rows.csv")).hasContent("x\n1\n");
+    }
+
+    @Test
+    void aLinkToTheStandardOutputDoesNotReplaceTheFileBehindThat() throws IOException {
+        Path log = Files.writeString(dir.resolve("log"), "earlier lines\n");
+        unloadInShell("ln -s /dev/stdout rows.csv; \"$@\" rows.csv >> log");
+        assertThat(log).hasContent("earlier lines\nx\n1\n");
+    }
+
+    /** Runs a script in the test's folder. Its arguments are an unload of one row that lacks only the file's name. */
+    private void unloadInShell(String script) {
+        Command.run(
+                        "bash",
+                        "-c",
+                        "cd \"$0\"; " + script,
+                        dir.toString(),
+                        Distribution.launcher().toString(),
+                        "unload",
+                        "--server=" + LocalCluster.shared().server(0),
+                        "--query=SELECT 1 x")
+                .orThrow();
+    }
+
     private Command unload(String source, String file) {
         return LocalCluster.shared().weft("unload", source, dir.resolve(file).toString());
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -24,7 +25,10 @@ public final class JsonRows implements TextRows {
     public static final int KEYS_MAX = 2000;
 
     private static final Pattern DETAILS = Pattern.compile("(?s)[:(\\n].*");
-    static final JsonFactory JSON = JsonFactory.builder()
+
+    /** The key of a map may be as long as any other text. */
+    public static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .build();

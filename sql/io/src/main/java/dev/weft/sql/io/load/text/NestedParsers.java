@@ -12,7 +12,6 @@ import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /** Reads arrays, maps and rows that are written as JSON. A value inside them is kept or refused just as a column's value is. */
 final class NestedParsers {
@@ -30,12 +29,11 @@ final class NestedParsers {
         FieldParser keys = FieldParser.of(type.getKeyType(), order);
         FieldParser values = inside(type.getValueType(), order);
         return (text, out) -> {
-            List<Map.Entry<Slice, Slice>> members = ValueSyntax.members(text);
             // Keys that are spelled differently may still be the same value. Only building a map finds that out.
             MapBlockBuilder map = type.createBlockBuilder(null, 1).strictNotDistinctFrom();
-            map.buildEntry((keysOut, valuesOut) -> members.forEach(member -> {
-                keys.parse(member.getKey(), keysOut);
-                values.parse(member.getValue(), valuesOut);
+            map.buildEntry((keysOut, valuesOut) -> ValueSyntax.forEachMember(text, (key, value) -> {
+                keys.parse(key, keysOut);
+                values.parse(value, valuesOut);
             }));
             out.append(map.buildValueBlock(), 0);
         };
@@ -49,11 +47,11 @@ final class NestedParsers {
                 .toList();
         return (text, out) -> {
             var fields = new Slice[names.size()];
-            for (Map.Entry<Slice, Slice> member : ValueSyntax.members(text)) {
-                int field = names.indexOf(member.getKey().toStringUtf8().toLowerCase(Locale.ROOT));
+            ValueSyntax.forEachMember(text, (key, value) -> {
+                int field = names.indexOf(key.toStringUtf8().toLowerCase(Locale.ROOT));
                 checkArgument(field >= 0 && fields[field] == null);
-                fields[field] = member.getValue();
-            }
+                fields[field] = value;
+            });
             ((RowBlockBuilder) out).buildEntry(entry -> {
                 for (int field = 0; field < fields.length; field++) {
                     if (fields[field] == null) {

@@ -31,23 +31,24 @@ import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** How values are spelled. Each method throws some unchecked exception for text that is no such value. */
-final class ValueSyntax {
+public final class ValueSyntax {
     private static final int DATE_LENGTH = "2026-01-01".length();
     private static final int DIGITS_MAX = 1000;
     private static final JsonFactory JSON = new JsonFactory();
 
     /** The longest array. Two bytes of text make an element, and each element is an object of 32 bytes. */
-    private static final int ELEMENTS_MAX = 1 << 20;
+    public static final int ELEMENTS_MAX = 1 << 20;
 
     private static final JsonMapper CANONICAL = JsonMapper.builder(JsonFactory.builder()
                     .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxTokenCount(2L * ELEMENTS_MAX)
+                            .maxNameLength(Integer.MAX_VALUE)
                             .build())
                     .build())
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -129,23 +130,21 @@ final class ValueSyntax {
         }
     }
 
-    /** The keys of a JSON object, without their quotes, and its values as they are written. */
-    static List<Map.Entry<Slice, Slice>> members(Slice object) {
+    /** Visits the keys of a JSON object, without their quotes, and its values as they are written. */
+    static void forEachMember(Slice object, BiConsumer<Slice, Slice> visitor) {
         checkArgument(isText(object));
         String text = object.toStringUtf8();
-        List<Map.Entry<Slice, Slice>> members = new ArrayList<>();
         try (JsonParser parser = JsonRows.JSON.createParser(text)) {
             checkArgument(parser.nextToken() == JsonToken.START_OBJECT);
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
                 String key = parser.currentName();
-                checkArgument(isWholeCharacters(key) && members.size() < ELEMENTS_MAX / 4);
+                checkArgument(isWholeCharacters(key));
                 String value = parser.nextToken().isStructStart() || parser.hasToken(JsonToken.VALUE_STRING)
                         ? asWritten(parser, text)
                         : parser.getText();
-                members.add(Map.entry(Slices.utf8Slice(key), Slices.utf8Slice(value)));
+                visitor.accept(Slices.utf8Slice(key), Slices.utf8Slice(value));
             }
             checkArgument(parser.nextToken() == null);
-            return members;
         } catch (IOException e) {
             throw new IllegalArgumentException(e);
         }
@@ -159,7 +158,7 @@ final class ValueSyntax {
     }
 
     /** A value of the type JSON. Such values are compared by their bytes, so it has the form that json_parse gives. */
-    static Slice json(Slice text) {
+    public static Slice json(Slice text) {
         checkArgument(isText(text));
         try {
             return Slices.wrappedBuffer(

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +85,16 @@ final class FieldParserTest {
             }
             assertThat(ids).as("in pieces of %d bytes", pieceBytes).containsExactly(1, 3);
         }
+    }
+
+    @Test
+    void aMapMayBeAsLargeAsARecord() {
+        String manyKeys = IntStream.range(0, 300_000)
+                .mapToObj(key -> "\"" + key + "\": 1")
+                .collect(Collectors.joining(",", "{", "}"));
+        assertThat(((Map<?, ?>) parse(map(INTEGER, INTEGER), manyKeys)).size()).isEqualTo(300_000);
+        String longKey = "k".repeat(60_000);
+        assertThat(parse(map(VARCHAR, INTEGER), "{\"" + longKey + "\": 1}")).isEqualTo(Map.of(longKey, 1));
     }
 
     private static Type map(Type key, Type value) {
