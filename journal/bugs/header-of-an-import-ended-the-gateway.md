@@ -14,4 +14,4 @@
 
 **Cost.** An import can be told to try again while other large ones run, and its vectors must fit in the gateway's free training memory. The limit on a header now goes by the heap, and is 22 MB with the smallest.
 
-**Second look.** We read `ImportMemory`, and found no leak of a claim. A dedicated gateway of up to about 1.3 GB has no memory outside its heap, and so now refuses any table of vectors over 1 MB.
+**Second look.** We read `ImportMemory`, and found no leak of a claim. A dedicated gateway of up to about 1.3 GB has no memory outside its heap, and so refused any table of vectors over 1 MB, which is [now mended](small-dedicated-gateway-refused-vectors.md).

@@ -2,8 +2,11 @@ package dev.weft.sql.models.files;
 
 import dev.weft.cluster.base.Heap;
 import dev.weft.executor.NodeMemory;
+import dev.weft.tensor.Matrix;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.ModelException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +17,7 @@ final class ImportMemory {
     private static final long HEAP_BYTES_MAX = Heap.BYTES * 3 / 8;
     private static final long HEAP_BYTES_EACH_MAX = Heap.BYTES / 4;
 
-    /** So little is not worth a loan, which a gateway with no memory for training could not make. */
+    /** So little is not worth a loan, for which an import might have to wait. */
     private static final long TRIFLING_BYTES = 1 << 20;
 
     private final NodeMemory outsideHeap;
@@ -29,6 +32,7 @@ final class ImportMemory {
         private final String user;
         private final List<NodeMemory.Loan> loans = new ArrayList<>();
         private long heapBytes;
+        private long lentBytes;
 
         private Claim(String user) {
             this.user = user;
@@ -44,10 +48,18 @@ final class ImportMemory {
             heapBytes += bytes;
         }
 
-        void addOutsideHeap(long bytes) {
+        /** Room for vectors. A small dedicated gateway has little or no memory for training, so there the heap serves. */
+        Matrix allocate(Arena arena, int rows, int columns) {
+            long bytes = (long) rows * columns * Float.BYTES;
+            if (lentBytes + bytes > outsideHeap.budgetBytes()) {
+                addOnHeap(bytes);
+                return new Matrix(MemorySegment.ofArray(new byte[Math.toIntExact(bytes)]), rows, columns, columns);
+            }
             if (bytes > TRIFLING_BYTES) {
                 loans.add(Loans.take(outsideHeap, bytes, "Importing this file"));
+                lentBytes += bytes;
             }
+            return Matrix.allocate(arena, rows, columns);
         }
 
         @Override

@@ -21,7 +21,7 @@ import java.util.Optional;
 
 /**
  * The rows of a keyed table, as they are read from a file. A file may have them in any order and a run needs them sorted, so
- * they are all held in memory, off the heap.
+ * they are all held in memory.
  */
 final class ImportedRows implements FrozenRows {
     private static final long BYTES_MAX = 1L << 30;
@@ -57,9 +57,8 @@ final class ImportedRows implements FrozenRows {
             throw invalid("This gateway can import %d keys for '%s', not %d", countMax, ids.name(), count);
         }
         memory.addOnHeap(count * HEAP_BYTES_PER_KEY);
-        memory.addOutsideHeap(count * Float.BYTES * table().width());
         keys = new long[(int) count];
-        values = Matrix.allocate(arena, keys.length, table().width());
+        values = memory.allocate(arena, keys.length, table().width());
     }
 
     boolean owns(Safetensors.Tensor tensor) {
