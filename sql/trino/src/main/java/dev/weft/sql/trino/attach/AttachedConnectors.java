@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.attach;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
@@ -19,6 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One node's connectors for attached catalogs. Each version of a catalog has its own, which is made when it is first needed, and holds
@@ -33,12 +38,14 @@ public final class AttachedConnectors {
     /** A node cannot tell a catalog that was dropped from one that is rarely read. */
     private static final Duration KEPT_WHEN_IDLE = Duration.ofMinutes(10);
 
-    private final ClusterNode node;
-    private final CatalogFactory factory;
-    private final Provider<SqlTaskManager> tasks;
-    private final Provider<TransactionManager> transactions;
+    private final Function<CatalogProperties, CatalogConnector> factory;
+    private final Supplier<Set<CatalogHandle>> inUse;
+    private final LongSupplier nanoClock;
     private final Map<CatalogHandle, CatalogConnector> connectors = new ConcurrentHashMap<>();
     private final Map<CatalogHandle, Long> askedNanos = new HashMap<>();
+
+    /** Those that are being looked up or made, which can take longer than any of the times above. */
+    private final Multiset<CatalogHandle> opening = HashMultiset.create();
 
     @Inject
     AttachedConnectors(
@@ -46,10 +53,16 @@ public final class AttachedConnectors {
             CatalogFactory factory,
             Provider<SqlTaskManager> tasks,
             Provider<TransactionManager> transactions) {
-        this.node = node;
+        this(factory::createCatalog, () -> inUse(node, tasks, transactions), System::nanoTime);
+    }
+
+    AttachedConnectors(
+            Function<CatalogProperties, CatalogConnector> factory,
+            Supplier<Set<CatalogHandle>> inUse,
+            LongSupplier nanoClock) {
         this.factory = factory;
-        this.tasks = tasks;
-        this.transactions = transactions;
+        this.inUse = inUse;
+        this.nanoClock = nanoClock;
     }
 
     Optional<CatalogConnector> find(CatalogHandle handle) {
@@ -58,36 +71,43 @@ public final class AttachedConnectors {
 
     CatalogConnector open(CatalogProperties properties) {
         CatalogHandle handle = CatalogHandle.createRootCatalogHandle(properties.name(), properties.version());
-        if (noteAsked(handle)) {
-            removeUnused(inUse()).forEach(AttachedConnectors::shutDown);
-        }
+        boolean isNew = beginOpening(handle);
         try {
-            return connectors.computeIfAbsent(handle, _ -> factory.createCatalog(properties));
+            if (isNew) {
+                removeUnused(new Use(nanoClock.getAsLong(), inUse.get())).forEach(AttachedConnectors::shutDown);
+            }
+            return connectors.computeIfAbsent(handle, _ -> factory.apply(properties));
         } finally {
-            // Making it may have taken long.
-            noteAsked(handle);
+            endOpening(handle);
         }
     }
 
     /** Returns whether it is the first time. */
-    private synchronized boolean noteAsked(CatalogHandle handle) {
-        return askedNanos.put(handle, System.nanoTime()) == null;
+    private synchronized boolean beginOpening(CatalogHandle handle) {
+        opening.add(handle);
+        return askedNanos.put(handle, nanoClock.getAsLong()) == null;
     }
 
-    private record Use(Set<CatalogHandle> handles, long asOfNanos) {}
+    private synchronized void endOpening(CatalogHandle handle) {
+        opening.remove(handle);
+        askedNanos.put(handle, nanoClock.getAsLong());
+    }
 
-    private Use inUse() {
-        Use use = new Use(new HashSet<>(), System.nanoTime());
+    private record Use(long asOfNanos, Set<CatalogHandle> handles) {}
+
+    private static Set<CatalogHandle> inUse(
+            ClusterNode node, Provider<SqlTaskManager> tasks, Provider<TransactionManager> transactions) {
+        Set<CatalogHandle> handles = new HashSet<>();
         if (node.self().gateway()) {
             transactions
                     .get()
                     .getAllTransactionInfos()
-                    .forEach(open -> use.handles().addAll(open.getRegisteredCatalogs()));
+                    .forEach(open -> handles.addAll(open.getRegisteredCatalogs()));
         }
         tasks.get().getAllTasks().stream()
                 .filter(task -> !task.getTaskState().isDone())
-                .forEach(task -> task.getCatalogs().ifPresent(use.handles()::addAll));
-        return use;
+                .forEach(task -> task.getCatalogs().ifPresent(handles::addAll));
+        return handles;
     }
 
     private synchronized List<CatalogConnector> removeUnused(Use use) {
@@ -99,6 +119,7 @@ public final class AttachedConnectors {
             boolean superseded =
                     asked < latestByName.get(handle.getCatalogName().toString());
             if (!use.handles().contains(handle)
+                    && !opening.contains(handle)
                     && use.asOfNanos() - asked > (superseded ? KEPT_WHEN_SUPERSEDED : KEPT_WHEN_IDLE).toNanos()) {
                 askedNanos.remove(handle);
                 Optional.ofNullable(connectors.remove(handle)).ifPresent(removed::add);
