@@ -10,8 +10,8 @@
 
 **Cause.** Trino shows users whatever bears their name, without asking. And a role that had the name in between erased the record that it had been used.
 
-**Fix.** A gateway notes the catalog's revision as each statement arrives, and `OwnQueriesTable` leaves out what came before the account. Dropping such a role puts the record back. A statement of the dropped user that is still running can be killed by the new one, if she guesses its id.
+**Fix.** A gateway notes the catalog's revision as each statement arrives, and `OwnQueriesTable` leaves out what came before the account. Dropping such a role puts the record back. [She cannot kill them](new-user-killed-a-dropped-ones-statement.md) either.
 
 **Cost.** None.
 
-**Second look.** By reading, a statement that expires during the listing is left out, and one whose arrival is not yet noted has only just come. Nothing was found beyond the limit above.
+**Second look.** By reading, a statement that expires during the listing is left out, and one whose arrival is not yet noted has only just come.

@@ -20,6 +20,7 @@ import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AdmittingDispatcher;
 import dev.weft.sql.trino.admission.LongStatements;
 import dev.weft.sql.trino.admission.OpenTransactions;
+import dev.weft.sql.trino.admission.KillOwnQuery;
 import dev.weft.sql.trino.admission.OwnQueriesTable;
 import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QuotaTaskExecutor;
@@ -83,6 +84,7 @@ import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.connector.WorkerDynamicCatalogManager;
+import io.trino.connector.system.KillQueryProcedure;
 import io.trino.connector.system.QuerySystemTable;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
@@ -257,6 +259,7 @@ final class TrinoModules {
         jaxrsBinder(binder).bind(RestrictedQueries.class);
         if (listenerSettings.passwords()) {
             binder.bind(QuerySystemTable.class).to(OwnQueriesTable.class).in(Singleton.class);
+            binder.bind(KillQueryProcedure.class).to(KillOwnQuery.class).in(Singleton.class);
         }
         binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(TableExecuteContextManager.class)

@@ -258,6 +258,23 @@ final class RightsTest {
         assertThat(admin.column(listing)).contains("SELECT 'of the first intern'");
     }
 
+    /** The right to kill a statement is checked before whether it still runs, so one that has ended shows it too. */
+    @Test
+    void aNewUserCannotKillAStatementOfADroppedOneOfTheSameName() {
+        user("trainee").run("SELECT 'of the first trainee'");
+        run(admin, "DROP USER trainee");
+        Sql second = user("trainee");
+        second.run("SELECT 'of the second trainee'");
+
+        String kill = "SELECT format('CALL system.runtime.kill_query(''%%s'')', query_id) FROM system.runtime.queries"
+                + " WHERE query = 'SELECT ''of the %s trainee'''";
+        String ofFirst = (String) admin.value(kill.formatted("first"));
+        String ofSecond = (String) admin.value(kill.formatted("second"));
+        denied(second, ofFirst);
+        assertThatThrownBy(() -> second.run(ofSecond)).hasMessageContaining("is not running");
+        assertThatThrownBy(() -> admin.run(ofFirst)).hasMessageContaining("is not running");
+    }
+
     @Test
     void aViewLendsItsOwnersRightsToNoViewThatAnotherUserDefines() {
         Sql supplier = creator("supplier");

@@ -52,13 +52,13 @@ public record Rights(
 
     /** @param object the key of the object's own record */
     public static Rights of(Snapshot snapshot, String object) {
-        return snapshot.get(PREFIX + object, Rights.class).orElse(NONE);
+        return snapshot.get(key(object), Rights.class).orElse(NONE);
     }
 
     /** The rights of all objects whose keys have the prefix, by those keys. */
     public static Map<String, Rights> under(Snapshot snapshot, String objectPrefix) {
         Map<String, Rights> found = new TreeMap<>();
-        for (Entry entry : snapshot.scan(PREFIX + objectPrefix)) {
+        for (Entry entry : snapshot.scan(key(objectPrefix))) {
             found.put(entry.key().substring(PREFIX.length()), entry.as(Rights.class));
         }
         return found;
@@ -105,7 +105,7 @@ public record Rights(
         } else {
             Rights replaced = of(change.snapshot(), object)
                     .withContentSince(change.snapshot().revision() + 1);
-            change.requireUnchanged(PREFIX + object).put(PREFIX + object, replaced);
+            change.requireUnchanged(key(object)).put(key(object), replaced);
         }
     }
 
@@ -113,7 +113,7 @@ public record Rights(
     public static void claimAfresh(
             Transaction.Builder change, String object, String maker, Snapshot seen, long contentSince) {
         checkNotTakenMeanwhile(change, object, maker, seen);
-        change.put(PREFIX + object, fresh(maker, seen).withContentSince(contentSince));
+        change.put(key(object), fresh(maker, seen).withContentSince(contentSince));
     }
 
     /**
@@ -129,7 +129,7 @@ public record Rights(
     }
 
     public static void begin(Transaction.Builder change, String object, String owner, Snapshot since) {
-        change.put(PREFIX + object, fresh(owner, since));
+        change.put(key(object), fresh(owner, since));
     }
 
     private static Rights fresh(String owner, Snapshot since) {
@@ -138,10 +138,10 @@ public record Rights(
 
     public static void move(Transaction.Builder change, String from, String to) {
         Rights old = of(change.snapshot(), from);
-        change.requireUnchanged(PREFIX + from)
-                .delete(PREFIX + from)
+        change.requireUnchanged(key(from))
+                .delete(key(from))
                 .put(
-                        PREFIX + to,
+                        key(to),
                         new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants, Optional.empty()));
     }
 
@@ -160,12 +160,12 @@ public record Rights(
     }
 
     public static Transaction.Builder end(Transaction.Builder change, String object) {
-        return change.delete(PREFIX + object);
+        return change.delete(key(object));
     }
 
     /** Ends the rights of all objects whose keys have the prefix. */
     public static void endUnder(Transaction.Builder change, String objectPrefix) {
-        change.deleteUnder(PREFIX + objectPrefix);
+        change.deleteUnder(key(objectPrefix));
     }
 
     /** Sets what each of some users and roles has been granted. */
@@ -179,7 +179,7 @@ public record Rights(
             grants.put(grantee, privileges);
         }
         grants.values().removeIf(Set::isEmpty);
-        change.requireUnchanged(PREFIX + object).put(PREFIX + object, old.withGrants(grants));
+        change.requireUnchanged(key(object)).put(key(object), old.withGrants(grants));
     }
 
     /** The records of the objects on which something is granted to a user or role. */

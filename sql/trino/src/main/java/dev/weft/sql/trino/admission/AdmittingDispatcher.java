@@ -8,6 +8,9 @@ import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import io.opentelemetry.api.trace.Span;
@@ -31,6 +34,7 @@ import io.trino.server.SessionSupplier;
 import io.trino.server.protocol.Slug;
 import io.trino.spi.QueryId;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Trino's dispatcher, which takes a statement up only when {@link Admission} has given it a slot. */
 public final class AdmittingDispatcher extends DispatchManager {
@@ -92,8 +96,17 @@ public final class AdmittingDispatcher extends DispatchManager {
         return Futures.nonCancellationPropagating(created);
     }
 
+    /** Tells the statements that arrived before a user took over the name of a dropped one. For an administrator there are none. */
+    Predicate<QueryId> beforeTheTimeOf(String user) {
+        Snapshot snapshot = catalog.latest();
+        long since = Accounts.find(snapshot, user).map(Account::since).orElse(0L);
+        return since == 0 || Accounts.namesOf(snapshot, user).contains(Accounts.ADMINISTRATORS)
+                ? _ -> false
+                : id -> arrivedBy(id, since);
+    }
+
     /** Whether a statement is known to have arrived before the catalog had gone past a revision. */
-    boolean arrivedBy(QueryId id, long revision) {
+    private boolean arrivedBy(QueryId id, long revision) {
         return getQueryTracker()
                 .tryGetQuery(id)
                 .map(query -> arrivals.getOrDefault(query, Long.MAX_VALUE) <= revision)
