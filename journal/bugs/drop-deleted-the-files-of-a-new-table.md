@@ -12,6 +12,6 @@
 
 **Fix.** A creation looks again after its commit, and withdraws the commit if a file is gone. That alone would miss deletions that come later still. So in a folder of Parquet a drop deletes such files before the manifest, while nobody else can commit. In Iceberg, where an `INSERT` could, a drop has a marker of `ChangeMarkers`, and no creation is confirmed while that is there.
 
-**Cost.** A new table's files are looked up twice. A creation that is withdrawn reports an unknown outcome. Dropping an Iceberg table needs room for one empty file. A gateway that dies between publishing such a commit and withdrawing it leaves a table that was never confirmed and that lacks files. Reading it gives errors, and its folder may have to be deleted by hand.
+**Cost.** A new table's files are looked up twice. A creation that is withdrawn reports an unknown outcome. Dropping an Iceberg table needs room for one empty file. A gateway that dies between publishing such a commit and withdrawing it leaves a table that was never confirmed and that lacks files, which is [an open bug](unconfirmed-table-outlives-its-gateway.md).
 
 **Second look.** The withdrawal of an Iceberg creation could itself [delete the next table](withdrawn-creation-deleted-the-next-table.md), which a test showed and which is mended, while by reading that of a Parquet folder cannot, since a table that lacks a listed file cannot be dropped.

@@ -11,6 +11,13 @@
 
 **Cause.** Nothing but the password tells her new connection from his.
 
-**Fix.** None. Any rule that lets the right password past a full line tells the guesser that the others are wrong, which was the worse hole. A fix needs a second credential, such as a token from an earlier sign-in, and so a change to every client.
+**Fix.** None is possible with a password alone. Her request is, byte for byte, one that the guesser could send by luck, so the gateway must treat it as it treats his until it has compared the password. If it lets the right one in promptly however many arrive, then every guess that is not let in promptly is known to be wrong, and he tests passwords as fast as he can send them. That was the worse hole. If it compares only a few a second, she gets her share of those, and he chooses how small that is. These ways around it were thought through:
+
+- A line in which everyone waits, and nobody is refused, must have a bound, since each place holds a connection. He can fill any bound, and below it her wait grows with the number of his connections. Drawing lots for the places only turns that wait into retries, which clients already make after 503.
+- Comparing at once and only delaying the refusal tells him as much, since he need not wait for it.
+- Locking the address or the user out after some failures locks her out.
+- A resumed TLS session would tell her apart, but a new process has none, and a balancer that ends TLS hides it.
+
+A fix needs a second credential, such as a client's certificate or a token from an earlier sign-in, and so a change to every client.
 
 **Cost.** None.

@@ -8,6 +8,7 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -427,6 +428,27 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    /** A gateway that dies just before it withdraws the commit leaves what others see while that request is held back. */
+    @Test
+    @KnownBug(value = "unconfirmed-table-outlives-its-gateway", failsWith = "a table without its files")
+    void aCreationWhoseFilesWereDeletedIsNeverSeen() throws IOException {
+        try (var lake = Warehouse.attach("unconfirmed", "parquet", "s3");
+                var first = new HoldingRelay(relay.endpoint())) {
+            var create = heldAt(first, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            lake.execute("DROP TABLE t");
+            relay.hold(Pattern.compile("DELETE \\S*_weft_files.json"));
+            first.release();
+            Await.until("the commit is about to be withdrawn", relay::isHolding);
+            List<Object> seen = lake.session().column("SHOW TABLES");
+            lake.refuses("TABLE t", "");
+            relay.release();
+
+            assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
+            assertThat(seen).as("a table without its files").isEmpty();
+        }
+    }
+
     @Test
     void aTableBelowAnothersDataKeepsItsFiles() throws IOException {
         try (var lake = Warehouse.attach("nesting", "iceberg", "disk")) {
@@ -610,6 +632,26 @@ final class OtherPeoplesFilesTest {
                 lake.refuses("CREATE OR REPLACE TABLE %s.main.t AS SELECT 3 x".formatted(name), "copied or moved");
             }
             assertThat(lake.files()).isEqualTo(both);
+        }
+    }
+
+    @Test
+    void aTableThatKeepsItsVersionsElsewhereSparesAnotherInItsFolder() throws IOException {
+        try (var lake = Warehouse.attach("lodging", "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Map<String, Integer> other = lake.files();
+            lake.execute("CREATE TABLE aside (x integer)");
+            Path version = lake.place("aside/metadata/v1.metadata.json");
+            String properties = "\"properties\":{";
+            String elsewhere = "\"write.metadata.path\":\"%s/aside/metadata\",".formatted(lake.location());
+            Files.writeString(
+                    version,
+                    Files.readString(version).replace("/aside\"", "/t\"").replace(properties, properties + elsewhere));
+            lake.execute(glue.attachment("lodging", keys(s3.endpoint())));
+            lake.refuses("ALTER TABLE lodging.main.t EXECUTE remove_orphan_files", "which files are orphans");
+            lake.execute("DROP TABLE lodging.main.t");
+            assertThat(lake.files()).containsAllEntriesOf(other);
         }
     }
 
