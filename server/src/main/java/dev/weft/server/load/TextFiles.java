@@ -3,6 +3,7 @@ package dev.weft.server.load;
 import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Utf8;
@@ -10,6 +11,7 @@ import com.google.common.collect.Maps;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.OutputFile;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
@@ -147,10 +149,8 @@ final class TextFiles implements InputFiles {
             throws IOException, SQLException {
         var count = new AtomicLong();
         var lines = new AtomicLong();
-        Path partial = file.resolveSibling(
-                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
-        try (var out = new PrintWriter(Files.newBufferedWriter(partial))) {
+        var output = new OutputFile(file);
+        try (var out = new PrintWriter(output.open(), false, UTF_8)) {
             String query = "SELECT * FROM " + from + " ORDER BY file, line LIMIT " + (options.badRowsMax + 1);
             statements.query("looking for bad rows", query, row -> {
                 byte[] record = row.getBytes(4);
@@ -182,9 +182,10 @@ final class TextFiles implements InputFiles {
             }
         }
         if (count.get() > 0) {
-            DurableFiles.sync(partial);
-            keepEarlier(file, notes);
-            DurableFiles.rename(partial, file);
+            if (!output.isStream()) {
+                keepEarlier(output.target(), notes);
+            }
+            output.publish();
             String extent = lines.get() > count.get() ? String.format(Locale.ROOT, " (%,d lines)", lines.get()) : "";
             notes.add(String.format(Locale.ROOT, "Set aside %,d bad rows%s in %s.", count.get(), extent, file));
         }
@@ -195,7 +196,7 @@ final class TextFiles implements InputFiles {
         if (Files.isRegularFile(file) && Files.size(file) > 0) {
             Path kept = IntStream.iterate(1, number -> number + 1)
                     .mapToObj(number -> file.resolveSibling(file.getFileName() + "." + number))
-                    .filter(name -> !Files.exists(name))
+                    .filter(name -> !Files.exists(name, NOFOLLOW_LINKS))
                     .findFirst()
                     .orElseThrow();
             DurableFiles.rename(file, kept);

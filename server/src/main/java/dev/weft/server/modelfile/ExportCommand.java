@@ -3,17 +3,16 @@ package dev.weft.server.modelfile;
 import static com.google.common.io.MoreFiles.getFileExtension;
 
 import com.google.common.io.ByteStreams;
-import dev.weft.cluster.base.DurableFiles;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayLost;
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.OutputFile;
 import dev.weft.server.cli.ProgressBar;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Locale;
@@ -50,26 +49,21 @@ public final class ExportCommand implements Callable<Integer> {
         if (!Set.of("safetensors", "onnx").contains(format)) {
             throw new CommandException("the file's name must end in .safetensors or .onnx");
         }
-        // Two exports to one name must not write into each other.
-        Path partial = file.resolveSibling(
-                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
-        long bytes = server.inTurn(gateway -> fetch(gateway, format, partial));
-        DurableFiles.sync(partial);
-        DurableFiles.rename(partial, file);
-        System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", bytes, file);
+        var output = new OutputFile(file);
+        long bytes = output.fetch(server, (gateway, out) -> fetch(gateway, format, out));
+        if (!output.isStream()) {
+            System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", bytes, file);
+        }
         return 0;
     }
 
-    private long fetch(Gateway gateway, String format, Path target) throws IOException, InterruptedException {
-        try (OutputStream out = Files.newOutputStream(target);
-                var transfer = new ModelTransfer(gateway)) {
-            save(transfer.send(transfer.request(format, model, version, tag)), out);
+    private long fetch(Gateway gateway, String format, OutputStream out) throws IOException, InterruptedException {
+        try (var transfer = new ModelTransfer(gateway)) {
+            return save(transfer.send(transfer.request(format, model, version, tag)), out);
         }
-        return Files.size(target);
     }
 
-    private static void save(HttpResponse<InputStream> response, OutputStream out) throws IOException {
+    private static long save(HttpResponse<InputStream> response, OutputStream out) throws IOException {
         long length = response.headers().firstValueAsLong("Content-Length").orElseThrow();
         try (var bar = new ProgressBar()) {
             for (long done = 0; done < length; done += CHUNK_BYTES) {
@@ -77,6 +71,7 @@ public final class ExportCommand implements Callable<Integer> {
                 out.write(read(response.body(), (int) Math.min(CHUNK_BYTES, length - done)));
             }
         }
+        return length;
     }
 
     private static byte[] read(InputStream in, int length) {

@@ -1,14 +1,12 @@
 package dev.weft.server.unload;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
-import dev.weft.cluster.base.DurableFiles;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.OutputFile;
 import dev.weft.server.cli.ProgressBar;
 import dev.weft.server.cli.Quoting;
 import io.trino.spi.type.Type;
@@ -17,19 +15,12 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
@@ -40,9 +31,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "unload", description = "Writes a table or a query's rows to a Parquet, CSV or JSON Lines file.")
 public final class UnloadCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
-
-    /** These names stand for a file that the caller has opened, and which must not be replaced. */
-    private static final Pattern OPEN_FILE = Pattern.compile("/dev/std(out|err)|/(dev|proc/\\w+)/fd/\\d+");
 
     enum Format {
         PARQUET,
@@ -76,64 +64,19 @@ public final class UnloadCommand implements Callable<Integer> {
         if (format == null) {
             format = name.equals("-") ? Format.CSV : formatOf(name);
         }
-        Path file = Path.of(name);
-        // A link keeps leading to the file, and the file keeps its permissions.
-        Path target = behindLinks(file);
-        if (name.equals("-") || isOpenFile(target) || Files.exists(file) && !Files.isRegularFile(file)) {
-            var stream = name.equals("-") ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name, true);
-            server.once(gateway -> unload(gateway, stream), () -> "The output is incomplete");
+        if (name.equals("-")) {
+            server.once(gateway -> unload(gateway, new FileOutputStream(FileDescriptor.out)), () -> OutputFile.INCOMPLETE);
             return 0;
         }
-        Path partial = target.resolveSibling(
-                target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
-        long rows = server.inTurn(gateway -> {
-            try (OutputStream out = createDraft(partial, target)) {
-                return unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
-            }
-        });
-        DurableFiles.sync(partial);
-        DurableFiles.rename(partial, target);
+        Path file = Path.of(name);
+        var output = new OutputFile(file);
+        long rows = output.fetch(
+                server,
+                (gateway, out) -> unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out));
+        if (!output.isStream()) {
         System.out.printf(Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
+        }
         return 0;
-    }
-
-    /** Where a name leads, even if no file is there yet. */
-    private static Path behindLinks(Path name) throws IOException {
-        Path path = name.toAbsolutePath();
-        while (!isOpenFile(path) && Files.isSymbolicLink(path)) {
-            try {
-                // This throws for a loop, and for another user's link that the system would not follow, as in /tmp.
-                Files.readAttributes(path, BasicFileAttributes.class);
-            } catch (NoSuchFileException _) {
-                // The file is still to be made.
-            }
-            path = path.resolveSibling(Files.readSymbolicLink(path));
-        }
-        return path;
-    }
-
-    private static boolean isOpenFile(Path path) {
-        return OPEN_FILE.matcher(path.normalize().toString()).matches();
-    }
-
-    /** Makes a new file, whatever someone has put under its name, that is at no moment open to more users than the target. */
-    private static OutputStream createDraft(Path draft, Path target) throws IOException {
-        Files.deleteIfExists(draft);
-        if (!Files.exists(target)) {
-            return Files.newOutputStream(draft, CREATE_NEW);
-        }
-        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(target);
-        OutputStream out = Channels.newOutputStream(Files.newByteChannel(
-                draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)));
-        try {
-            // The umask may have taken some away.
-            Files.setPosixFilePermissions(draft, permissions);
-            return out;
-        } catch (IOException e) {
-            out.close();
-            throw e;
-        }
     }
 
     private long unload(Gateway gateway, OutputStream out) throws IOException, InterruptedException {

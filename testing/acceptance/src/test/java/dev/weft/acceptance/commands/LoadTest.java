@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -228,6 +229,20 @@ final class LoadTest {
                 .contains("Set aside 3 bad rows");
         assertThat(sql.column("SELECT id FROM lenient")).containsExactlyInAnyOrder(1L, 5L);
         assertThat(Files.readAllLines(bad)).hasSize(3).element(1).asString().contains("\"line\":4", "\"record\":\"3\"");
+    }
+
+    @Test
+    void theFileOfBadRowsKeepsItsLinkAndItsPermissions() throws IOException {
+        sql.execute("CREATE TABLE discreet (id bigint)");
+        Path bad = Files.createFile(
+                dir.resolve("private.jsonl"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Path link = Files.createSymbolicLink(dir.resolve("latest.jsonl"), bad);
+        load("discreet", write("one.csv", "id\n1\nx\n"), Path.of("--bad-rows-file=" + link), Path.of("--max-bad-rows=1"))
+                .orThrow();
+        assertThat(link).isSymbolicLink();
+        assertThat(Files.readAllLines(bad)).hasSize(1);
+        assertThat(Files.getPosixFilePermissions(bad)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test

@@ -310,6 +310,9 @@ final class ExchangeTest {
         assertThat(folder).isDirectoryNotContaining("glob:**/none*");
 
         importFile(header.formatted("[2, 1]"), half, two, minusThree).orThrow();
+        Path link = Files.createSymbolicLink(folder.resolve("linked.safetensors"), Path.of("behind-the-link"));
+        cluster.weft("export", "imported", link.toString()).orThrow();
+        assertThat(link).as("a link that was exported to").isSymbolicLink().isNotEmptyFile();
         assertThat(sql.value("SELECT prediction FROM TABLE(predict('imported', TABLE(SELECT 10 AS id, 1 AS twice)))"))
                 .isEqualTo(2 * 10 - 3 * 1 + 0.5);
     }

@@ -1,0 +1,122 @@
+package dev.weft.server.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weft.cluster.base.DurableFiles;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A file that a command writes for its user. It appears whole or not at all, a link keeps leading to it, and it keeps the permissions
+ * of the file that it replaces. A pipe, a device or a file that the caller has opened is a stream, which is written as it stands.
+ */
+public final class OutputFile {
+    public static final String INCOMPLETE = "The output is incomplete";
+
+    /** These names stand for a file that the caller has opened, and which must not be replaced. */
+    private static final Pattern OPEN_FILE = Pattern.compile("/dev/std(out|err)|/(dev|proc/\\w+)/fd/\\d+");
+
+    /** Writes what it gets from a gateway. */
+    public interface Source<T> {
+        T write(Gateway gateway, OutputStream out) throws IOException, InterruptedException;
+    }
+
+    private final Path target;
+    private final Path draft;
+    private final boolean stream;
+
+    public OutputFile(Path name) throws IOException {
+        target = behindLinks(name);
+        // Two commands must not write into each other's draft.
+        draft = target.resolveSibling(target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        stream = isOpenFile(target) || Files.exists(target) && !Files.isRegularFile(target);
+    }
+
+    /** The file itself, behind any links. */
+    public Path target() {
+        return target;
+    }
+
+    public boolean isStream() {
+        return stream;
+    }
+
+    /** Writes and publishes the file. If a gateway is lost, a file is begun again with the next, which a stream cannot be. */
+    public <T> T fetch(GatewayOptions server, Source<T> source) throws IOException, SQLException {
+        if (stream) {
+            try (OutputStream out = open()) {
+                return server.once(gateway -> source.write(gateway, out), () -> INCOMPLETE);
+            }
+        }
+        T result = server.inTurn(gateway -> {
+            try (OutputStream out = open()) {
+                return source.write(gateway, out);
+            }
+        });
+        publish();
+        return result;
+    }
+
+    /** Begins the contents. Unless this is a stream, nobody sees them before {@link #publish}. */
+    public OutputStream open() throws IOException {
+        return stream ? new FileOutputStream(target.toFile(), true) : createDraft();
+    }
+
+    public void publish() throws IOException {
+        if (!stream) {
+            DurableFiles.sync(draft);
+            DurableFiles.rename(draft, target);
+        }
+    }
+
+    /** Where a name leads, even if no file is there yet. */
+    private static Path behindLinks(Path name) throws IOException {
+        Path path = name.toAbsolutePath();
+        while (!isOpenFile(path) && Files.isSymbolicLink(path)) {
+            try {
+                // This throws for a loop, and for another user's link that the system would not follow, as in /tmp.
+                Files.readAttributes(path, BasicFileAttributes.class);
+            } catch (NoSuchFileException _) {
+                // The file is still to be made.
+            }
+            path = path.resolveSibling(Files.readSymbolicLink(path));
+        }
+        return path;
+    }
+
+    private static boolean isOpenFile(Path path) {
+        return OPEN_FILE.matcher(path.normalize().toString()).matches();
+    }
+
+    /** Makes a new file, whatever someone has put under its name, that is at no moment open to more users than the target. */
+    private OutputStream createDraft() throws IOException {
+        draft.toFile().deleteOnExit();
+        Files.deleteIfExists(draft);
+        if (!Files.exists(target)) {
+            return Files.newOutputStream(draft, CREATE_NEW);
+        }
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(target);
+        OutputStream out = Channels.newOutputStream(Files.newByteChannel(
+                draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)));
+        try {
+            // The umask may have taken some away.
+            Files.setPosixFilePermissions(draft, permissions);
+            return out;
+        } catch (IOException e) {
+            out.close();
+            throw e;
+        }
+    }
+}
