@@ -20,12 +20,24 @@ import org.apache.iceberg.TableMetadataParser;
  * One listing of the folder of a table that belongs to a catalog service. It says which files are the table's by the rules of
  * {@link TableFolder}. A service also lets two tables have the same folder, and there a file's name does not tell whose it is.
  *
+ * @param lacksOwnVersion whether the table keeps its versions elsewhere, so that any here are another's
  * @param entries the files below the folder, by their paths from there
  */
-record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEntry> entries) {
+record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVersion, Map<String, FileEntry> entries) {
     private static final int READS_AT_ONCE = 8;
 
-    static ServedFolder list(TrinoFileSystem files, Location location) throws IOException {
+    static ServedFolder of(TrinoFileSystem files, TableMetadata table) throws IOException {
+        Location location = Location.of(table.location());
+        String version = table.metadataFileLocation();
+        return list(files, location, version == null || !holds(location.appendPath("metadata"), Location.of(version)));
+    }
+
+    /** The folder of a materialized view's rows, which always holds their versions. */
+    static ServedFolder ofView(TrinoFileSystem files, Location location) throws IOException {
+        return list(files, location, false);
+    }
+
+    private static ServedFolder list(TrinoFileSystem files, Location location, boolean lacksOwnVersion) throws IOException {
         int prefix = location.path().isEmpty()
                 ? 0
                 : location.path().replaceFirst("/?$", "/").length();
@@ -34,7 +46,7 @@ record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEn
             FileEntry entry = found.next();
             entries.put(entry.location().path().substring(prefix), entry);
         }
-        return new ServedFolder(files, location, entries);
+        return new ServedFolder(files, location, lacksOwnVersion, entries);
     }
 
     /** Whether a file is below a folder. Programs write the same bucket as s3://, s3a:// or s3n://. */
@@ -48,7 +60,7 @@ record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEn
         if (mayBeShared()) {
             throw new TrinoException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    location + " holds versions of another table too, or one that cannot be read,"
+                    location + " holds versions of another table too, or one that cannot be read, or none of this table,"
                             + " so Weft cannot tell which files are orphans");
         }
         return TableFolder.ownAmong(entries, Set.of());
@@ -74,7 +86,7 @@ record ServedFolder(TrinoFileSystem files, Location location, Map<String, FileEn
     }
 
     private boolean mayBeShared() {
-        return entries.keySet().stream()
+        return lacksOwnVersion || entries.keySet().stream()
                         .filter(path -> path.matches("metadata/" + TableFolder.VERSION))
                         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tableOfVersion))
                         .distinct()

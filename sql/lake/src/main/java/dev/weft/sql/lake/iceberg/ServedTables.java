@@ -32,6 +32,7 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.SchemaTableName;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +49,8 @@ import org.apache.iceberg.TableMetadata;
  * folder of a materialized view. It also deletes whatever expired snapshots name, which is narrowed to the table's folder.
  */
 final class ServedTables extends AbstractConfigurationAwareModule {
-    /** It is bound during a search for orphans. Every other listing, such as the check that a folder is empty, must see all files. */
-    private static final ScopedValue<Boolean> SEEKING_ORPHANS = ScopedValue.newInstance();
+    /** The table whose orphans are sought. Every other listing, such as the check that a folder is empty, must see all files. */
+    private static final ScopedValue<TableMetadata> SEEKING_ORPHANS = ScopedValue.newInstance();
 
     /** The folder of the table whose snapshots are expiring. */
     private static final ScopedValue<Location> EXPIRING = ScopedValue.newInstance();
@@ -102,7 +103,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                     && arguments[1] instanceof IcebergTableExecuteHandle execution) {
                 ScopedValue.CallableOp<Object, Throwable> procedure = () -> Overlay.call(metadata, method, arguments);
                 return switch (execution.procedureId()) {
-                    case REMOVE_ORPHAN_FILES -> ScopedValue.where(SEEKING_ORPHANS, true).call(procedure);
+                    case REMOVE_ORPHAN_FILES -> ScopedValue.where(SEEKING_ORPHANS, currentVersion((ConnectorSession) arguments[0], execution.schemaTableName())).call(procedure);
                     case EXPIRE_SNAPSHOTS -> ScopedValue.where(EXPIRING, Location.of(execution.tableLocation())).call(procedure);
                     default -> procedure.call();
                 };
@@ -115,7 +116,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().equals("deleteDirectory")) {
                 files.deleteFiles(
-                        ServedFolder.list(files, (Location) arguments[0]).ownFiles(Set.of()));
+                        ServedFolder.ofView(files, (Location) arguments[0]).ownFiles(Set.of()));
                 return null;
             }
             if (method.getName().startsWith("deleteFile") && EXPIRING.isBound()) {
@@ -126,7 +127,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             }
             if (method.getName().equals("listFiles") && SEEKING_ORPHANS.isBound()) {
                 return LakeFolder.iterate(
-                        ServedFolder.list(files, (Location) arguments[0]).filesOfIcebergWriters());
+                        ServedFolder.of(files, SEEKING_ORPHANS.get()).filesOfIcebergWriters());
             }
             return Overlay.call(files, method, arguments);
         });
@@ -141,16 +142,20 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                     : argument;
             if (handle instanceof IcebergTableHandle named
                     && !IcebergTableName.isMaterializedViewStorage(named.getTableName())) {
-                try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-                    BaseTable table = catalogs.get().create(session.getIdentity()).loadTable(session, named.getSchemaTableName());
-                    if (isCopy(table.operations().current())) {
-                        throw new TrinoException(
-                                StandardErrorCode.NOT_SUPPORTED,
-                                "The table " + named.getSchemaTableName() + " was copied or moved from " + table.location()
-                                        + " and still names the files there, so it cannot be changed; copy it with CREATE TABLE AS");
-                    }
+                TableMetadata table = currentVersion(session, named.getSchemaTableName());
+                if (isCopy(table)) {
+                    throw new TrinoException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "The table " + named.getSchemaTableName() + " was copied or moved from " + table.location()
+                                    + " and still names the files there, so it cannot be changed; copy it with CREATE TABLE AS");
                 }
             }
+        }
+    }
+
+    private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
+        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+            return catalogs.get().create(session.getIdentity()).loadTable(session, table).operations().current();
         }
     }
 
@@ -185,7 +190,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             TableMetadata version = table.operations().current();
             List<Location> own = isCopy(version)
                     ? List.of()
-                    : ServedFolder.list(files, Location.of(table.location())).filesOf(version);
+                    : ServedFolder.of(files, version).filesOf(version);
             catalog.unregisterTable(session, named.getSchemaTableName());
             files.deleteFiles(own);
         } catch (IOException e) {

@@ -1,0 +1,15 @@
+# Through a catalog service, dropping a table that keeps its versions elsewhere deleted another table in its folder
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aTableThatKeepsItsVersionsElsewhereSparesAnotherInItsFolder`
+
+**How it showed.** With a stand-in for Glue, a table had `write.metadata.path` outside its folder, in which another table lay. Its drop deleted that other table.
+
+**Cause.** As with [a damaged table](drop-of-a-damaged-table-deletes-its-successor.md), the folder held the versions of just one table, which were taken for those of the named one.
+
+**Fix.** `ServedFolder` takes a folder for a table's alone only if the table's current version is there. Otherwise a drop deletes only what the table names, and `remove_orphan_files` is refused.
+
+**Cost.** Such a table cannot be searched for orphans, and its drop leaves what failed writes left.
