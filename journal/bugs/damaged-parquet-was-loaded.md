@@ -10,7 +10,7 @@
 
 **Cause.** Neither the pages' checksums nor the values were checked.
 
-**Fix.** `ChunkInspection` compares the checksums, and `ValueChecks` looks at texts, decimals and times at any depth. A folder of Parquet gets both checks for the columns that a statement reads. The test of an Iceberg table's values was not run without the fix.
+**Fix.** `ChunkInspection` compares the checksums, and `ValueChecks` looks at texts, decimals and times at any depth. A folder of Parquet gets both checks for the columns that a statement reads.
 
 **Cost.** Pages with checksums are read twice. An attached table's columns are all decoded for each page, even if a filter then drops its rows. The effect on speed was not measured.
 

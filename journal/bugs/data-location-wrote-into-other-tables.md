@@ -10,7 +10,7 @@
 
 **Cause.** Only a new table's `location` was checked.
 
-**Fix.** A table's data must go to its own folder `data`, and its metadata to its own `metadata`. That is checked before a creation, before each change and at each commit, which covers `SET PROPERTIES` and the older names of the property. Only an administrator may give `location` or `data_location` at all. That also closes the cousin in a catalog service, which was tested only on a folder, as the suite has no service. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone. The line in `GuardedClusterTest` was not run without the fix.
+**Fix.** A table's data must go to its own folder `data`, and its metadata to its own `metadata`. That is checked before a creation, before each change and at each commit, which covers `SET PROPERTIES` and the older names of the property. Only an administrator may give `location` or `data_location` at all. That also closes the cousin in a catalog service, which was tested only on a folder. Each of the two tests was seen to fail at its statement with only its own check taken out.
 
 **Cost.** Other users cannot give a `location`, even the table's own.
 

@@ -6,7 +6,7 @@
 - **Reproduction:** none
 - **Test:** `RightsTest.aGrantDoesNotOpenWhatAnEarlierTransactionStillHolds`
 
-**How it showed.** A user kept a transaction open. An administrator narrowed a view and then granted it to her, and in her transaction she read the view as it had been, with all its rows. It was shown on a running cluster before the fix; the test was run only with it.
+**How it showed.** A user kept a transaction open. An administrator narrowed a view and then granted it to her, and in her transaction she read the view as it had been, with all its rows. It was shown on a running cluster before the fix, and the test fails with the fix taken out.
 
 **Cause.** The fix for [revoked rights](transaction-kept-revoked-rights.md) judged the old snapshot by the current grants alone. No release had this hole.
 

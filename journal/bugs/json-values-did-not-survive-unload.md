@@ -10,7 +10,7 @@
 
 **Cause.** `weft unload` treated `json` as text, and quoted it.
 
-**Fix.** It is written as JSON, at any depth. The value `null` is refused where it would be read back as NULL. Without the fixes the round trip fails earlier, at a type that could not be loaded at all.
+**Fix.** It is written as JSON, at any depth. The value `null` is refused where it would be read back as NULL. With `json` written as a string again, the round trip fails at just those columns, in CSV and in JSON Lines.
 
 **Cost.** Format: JSON Lines, and nested values in CSV, hold such a value itself in place of a string.
 

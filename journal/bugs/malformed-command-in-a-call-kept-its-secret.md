@@ -6,7 +6,7 @@
 - **Reproduction:** none
 - **Test:** `RightsTest.noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten`
 
-**How it showed.** `system.runtime.queries` showed the password of a `run_command` whose text was mistyped, too short a password, over 64 kB or given as `?`. So did `PREPARE` of an `EXECUTE IMMEDIATE`, and `EXPLAIN` or `PREPARE` of a `CREATE CATALOG` with an unquoted key. Two of these reached the audit log. It was shown on a running cluster before the fix; the test was run only with it.
+**How it showed.** `system.runtime.queries` showed the password of a `run_command` whose text was mistyped, too short a password, over 64 kB or given as `?`. So did `PREPARE` of an `EXECUTE IMMEDIATE`, and `EXPLAIN` or `PREPARE` of a `CREATE CATALOG` with an unquoted key. Two of these reached the audit log. It was shown on a running cluster before the fix, and the test fails with the fix taken out.
 
 **Cause.** [Only a statement that fails as it is parsed](malformed-statement-recorded-its-secret.md) is recorded without its secrets, and these were well formed on the outside.
 

@@ -10,7 +10,7 @@
 
 **Cause.** A name was reserved only while it owned something, and jobs and views know their users by name alone.
 
-**Fix.** The name also stays reserved while a view runs as it. An account that reuses a name records the revision at which it did, and only later jobs are its own. Without the fix the test stops at the view, so its part about jobs was not seen to fail.
+**Fix.** The name also stays reserved while a view runs as it. An account that reuses a name records the revision at which it did, and only later jobs are its own. The test was seen to fail at the view without the first rule, and at the jobs without the second.
 
 **Cost.** An account's record has a new field, `since`.
 

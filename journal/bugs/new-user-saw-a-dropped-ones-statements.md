@@ -6,7 +6,7 @@
 - **Reproduction:** none
 - **Test:** `RightsTest.aNewUserSeesNoStatementOfADroppedOneOfTheSameName`
 
-**How it showed.** `system.runtime.queries` showed her their texts for some minutes. It was shown on a running cluster before the fix; the test was run only with it.
+**How it showed.** `system.runtime.queries` showed her their texts for some minutes. It was shown on a running cluster before the fix, and the test fails with the fix taken out.
 
 **Cause.** Trino shows users whatever bears their name, without asking. And a role that had the name in between erased the record that it had been used.
 

@@ -10,7 +10,7 @@
 
 **Cause.** Hive's connector says that it takes writes inside a transaction, and Weft's own writer acts at once.
 
-**Fix.** The connector is set to take writes only outside a transaction, as Weft's tables and Iceberg do. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
+**Fix.** The connector is set to take writes only outside a transaction, as Weft's tables and Iceberg do. With only that setting taken out, the test fails at its first write in a transaction.
 
 **Cost.** A client with auto-commit off gets an error for such a write.
 

@@ -10,7 +10,7 @@
 
 **Cause.** A load takes such a row for a sign that files were joined, and CSV has no other spelling for it.
 
-**Fix.** `weft unload` refuses the row, and names the formats that can hold it. The bug was seen by hand; the test was not run without the fix.
+**Fix.** `weft unload` refuses the row, and names the formats that can hold it.
 
 **Cost.** That refusal.
 

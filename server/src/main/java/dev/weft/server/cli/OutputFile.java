@@ -40,7 +40,8 @@ public final class OutputFile {
     public OutputFile(Path name) throws IOException {
         target = behindLinks(name);
         // Two commands must not write into each other's draft.
-        draft = target.resolveSibling(target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        draft = target.resolveSibling(
+                target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         stream = isOpenFile(target) || Files.exists(target) && !Files.isRegularFile(target);
     }
 

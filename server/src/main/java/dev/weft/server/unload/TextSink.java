@@ -56,8 +56,9 @@ final class TextSink implements RowSink {
     public void write(List<?> row) throws IOException {
         String record = csv ? csvLine(row) : Json.write(fields(names, types, row));
         if (Utf8.encodedLength(record) >= Uploads.PIECE_BYTES_MAX) {
-            throw new CommandException("a row is longer than the %d MB that can be read back from text; unload to Parquet"
-                    .formatted(Uploads.PIECE_BYTES_MAX >> 20));
+            throw new CommandException(
+                    "a row is longer than the %d MB that can be read back from text; unload to Parquet"
+                            .formatted(Uploads.PIECE_BYTES_MAX >> 20));
         }
         out.write(record);
         out.write('\n');
@@ -108,8 +109,10 @@ final class TextSink implements RowSink {
             return null;
         }
         return switch (type) {
-            case ArrayType _ when ((List<?>) value).size() > ValueSyntax.ELEMENTS_MAX ->
-                throw new CommandException("an array has more elements than can be read back from text; unload to Parquet");
+            case ArrayType _
+            when ((List<?>) value).size() > ValueSyntax.ELEMENTS_MAX ->
+                throw new CommandException(
+                        "an array has more elements than can be read back from text; unload to Parquet");
             case ArrayType array ->
                 ((List<?>) value)
                         .stream()

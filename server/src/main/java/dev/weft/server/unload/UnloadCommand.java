@@ -65,16 +65,19 @@ public final class UnloadCommand implements Callable<Integer> {
             format = name.equals("-") ? Format.CSV : formatOf(name);
         }
         if (name.equals("-")) {
-            server.once(gateway -> unload(gateway, new FileOutputStream(FileDescriptor.out)), () -> OutputFile.INCOMPLETE);
+            server.once(
+                    gateway -> unload(gateway, new FileOutputStream(FileDescriptor.out)), () -> OutputFile.INCOMPLETE);
             return 0;
         }
         Path file = Path.of(name);
         var output = new OutputFile(file);
         long rows = output.fetch(
                 server,
-                (gateway, out) -> unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out));
+                (gateway, out) ->
+                        unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out));
         if (!output.isStream()) {
-        System.out.printf(Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
+            System.out.printf(
+                    Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
         }
         return 0;
     }

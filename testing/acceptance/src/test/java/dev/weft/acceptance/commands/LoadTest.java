@@ -238,7 +238,11 @@ final class LoadTest {
                 dir.resolve("private.jsonl"),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Path link = Files.createSymbolicLink(dir.resolve("latest.jsonl"), bad);
-        load("discreet", write("one.csv", "id\n1\nx\n"), Path.of("--bad-rows-file=" + link), Path.of("--max-bad-rows=1"))
+        load(
+                        "discreet",
+                        write("one.csv", "id\n1\nx\n"),
+                        Path.of("--bad-rows-file=" + link),
+                        Path.of("--max-bad-rows=1"))
                 .orThrow();
         assertThat(link).isSymbolicLink();
         assertThat(Files.readAllLines(bad)).hasSize(1);

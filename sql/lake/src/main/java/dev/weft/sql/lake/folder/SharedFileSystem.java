@@ -191,7 +191,8 @@ final class SharedFileSystem implements TrinoFileSystem {
                     StandardErrorCode.PERMISSION_DENIED,
                     root + " leads to another folder than when it was attached; if that is meant, attach it again");
         }
-        var folder = new OpenFolder(realRoot, realRoot, (SecureDirectoryStream<Path>) Files.newDirectoryStream(realRoot));
+        var folder =
+                new OpenFolder(realRoot, realRoot, (SecureDirectoryStream<Path>) Files.newDirectoryStream(realRoot));
         for (int depth = root.getNameCount(); depth < path.getNameCount(); depth++) {
             try (OpenFolder parent = folder) {
                 if (forWriting) {

@@ -37,7 +37,8 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
         return list(files, location, false);
     }
 
-    private static ServedFolder list(TrinoFileSystem files, Location location, boolean lacksOwnVersion) throws IOException {
+    private static ServedFolder list(TrinoFileSystem files, Location location, boolean lacksOwnVersion)
+            throws IOException {
         int prefix = location.path().isEmpty()
                 ? 0
                 : location.path().replaceFirst("/?$", "/").length();
@@ -60,7 +61,8 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
         if (mayBeShared()) {
             throw new TrinoException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    location + " holds versions of another table too, or one that cannot be read, or none of this table,"
+                    location
+                            + " holds versions of another table too, or one that cannot be read, or none of this table,"
                             + " so Weft cannot tell which files are orphans");
         }
         return TableFolder.ownAmong(entries, Set.of());
@@ -86,13 +88,14 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
     }
 
     private boolean mayBeShared() {
-        return lacksOwnVersion || entries.keySet().stream()
-                        .filter(path -> path.matches("metadata/" + TableFolder.VERSION))
-                        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tableOfVersion))
-                        .distinct()
-                        .limit(2)
-                        .count()
-                > 1;
+        return lacksOwnVersion
+                || entries.keySet().stream()
+                                .filter(path -> path.matches("metadata/" + TableFolder.VERSION))
+                                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tableOfVersion))
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        > 1;
     }
 
     /** A version that cannot be read may be anyone's, so it counts as a table of its own. */

@@ -103,8 +103,14 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                     && arguments[1] instanceof IcebergTableExecuteHandle execution) {
                 ScopedValue.CallableOp<Object, Throwable> procedure = () -> Overlay.call(metadata, method, arguments);
                 return switch (execution.procedureId()) {
-                    case REMOVE_ORPHAN_FILES -> ScopedValue.where(SEEKING_ORPHANS, currentVersion((ConnectorSession) arguments[0], execution.schemaTableName())).call(procedure);
-                    case EXPIRE_SNAPSHOTS -> ScopedValue.where(EXPIRING, Location.of(execution.tableLocation())).call(procedure);
+                    case REMOVE_ORPHAN_FILES ->
+                        ScopedValue.where(
+                                        SEEKING_ORPHANS,
+                                        currentVersion((ConnectorSession) arguments[0], execution.schemaTableName()))
+                                .call(procedure);
+                    case EXPIRE_SNAPSHOTS ->
+                        ScopedValue.where(EXPIRING, Location.of(execution.tableLocation()))
+                                .call(procedure);
                     default -> procedure.call();
                 };
             }
@@ -155,7 +161,11 @@ final class ServedTables extends AbstractConfigurationAwareModule {
 
     private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
         try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-            return catalogs.get().create(session.getIdentity()).loadTable(session, table).operations().current();
+            return catalogs.get()
+                    .create(session.getIdentity())
+                    .loadTable(session, table)
+                    .operations()
+                    .current();
         }
     }
 

@@ -99,10 +99,7 @@ public final class AttachedConnectors {
             ClusterNode node, Provider<SqlTaskManager> tasks, Provider<TransactionManager> transactions) {
         Set<CatalogHandle> handles = new HashSet<>();
         if (node.self().gateway()) {
-            transactions
-                    .get()
-                    .getAllTransactionInfos()
-                    .forEach(open -> handles.addAll(open.getRegisteredCatalogs()));
+            transactions.get().getAllTransactionInfos().forEach(open -> handles.addAll(open.getRegisteredCatalogs()));
         }
         tasks.get().getAllTasks().stream()
                 .filter(task -> !task.getTaskState().isDone())
