@@ -42,10 +42,12 @@ final class DifferentialTest {
         RandomSql random = new RandomSql(seed);
         List<String> differences = new ArrayList<>();
         int compared = 0;
-        try (Sql duckDb = Sql.connect("jdbc:duckdb:", null)) {
+        // An internal error of DuckDB's is to fail only its statement.
+        try (Sql duckDb = Sql.connect("jdbc:duckdb:;disable_database_invalidation=true", null)) {
             duckDb.execute("SET threads = 1");
             // Its optimizer has faults of its own, and the tables are tiny.
             duckDb.execute("PRAGMA disable_optimizer");
+            RandomSql.macrosForDuckDb().forEach(duckDb::execute);
             for (RandomSql.Statement statement : random.tables()) {
                 weft.execute(statement.forWeft());
                 duckDb.execute(statement.forDuckDb());
@@ -91,10 +93,7 @@ final class DifferentialTest {
         List<List<Object>> rows = sql.rows(statement);
         return (writes ? sql.rows("SELECT * FROM " + RandomSql.TABLES.getFirst()) : rows)
                 .stream()
-                        .map(row -> row.stream()
-                                .map(DifferentialTest::text)
-                                .toList()
-                                .toString())
+                        .map(DifferentialTest::text)
                         .sorted()
                         .toList();
     }
@@ -102,6 +101,8 @@ final class DifferentialTest {
     private static String text(Object value) {
         return switch (value) {
             case null -> "NULL";
+            case List<?> elements -> elements.stream().map(DifferentialTest::text).toList().toString();
+            case Double number when !Double.isFinite(number) -> number.toString();
             case Number number ->
                 new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
             default -> "'" + value + "'";

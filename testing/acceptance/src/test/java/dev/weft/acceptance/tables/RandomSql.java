@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Draws small tables, and statements over them that have one right answer and mean the same to Weft and to DuckDB. The
- * values are few, so that they often meet, and the doubles are halves, so that their sums are exact.
+ * values are few, so that they often meet, and the finite doubles are halves, so that their sums are exact.
  */
 final class RandomSql {
     /** The first table is the one that is written, and the last is empty. */
@@ -26,13 +26,25 @@ final class RandomSql {
             new Column("d", Type.DOUBLE),
             new Column("m", Type.DECIMAL),
             new Column("s", Type.VARCHAR),
-            new Column("f", Type.BOOLEAN));
+            new Column("f", Type.BOOLEAN),
+            new Column("dt", Type.DATE),
+            new Column("ts", Type.TIMESTAMP),
+            new Column("l", Type.ARRAY));
+
+    private static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=");
+
+    /** They lie at the edges of months and years, and on both sides of the day from which times are counted. */
+    private static final List<String> DAYS =
+            List.of("1969-12-31", "1970-01-01", "2023-12-31", "2024-01-01", "2024-01-31", "2024-02-29");
 
     /**
      * Where the dialects differ, a text has Weft's spelling and then DuckDB's. That takes NULLs inside rows for equal, for
      * one, so it is given the standard's definition of such a comparison.
      */
     private static final Pattern TWO_SPELLINGS = Pattern.compile("\\{([^{}|]*)\\|([^{}|]*)}");
+
+    /** In Weft, {@code max} passes over NaN, as {@code min} does in both. */
+    private static final String GREATEST_NUMBER = "{max(%1$s)|- min(- %1$s)}";
 
     private final Random random;
     private int aliases;
@@ -53,16 +65,35 @@ final class RandomSql {
         DOUBLE("double"),
         DECIMAL("decimal(12, 2)"),
         VARCHAR("varchar"),
-        BOOLEAN("boolean");
+        BOOLEAN("boolean"),
+        DATE("date"),
+        TIMESTAMP("{timestamp(3)|timestamp}"),
+        ARRAY("{array(bigint)|bigint[]}");
 
         final String sql;
 
         Type(String sql) {
             this.sql = sql;
         }
+
+        /** DuckDB takes NaN for the greatest number and a NULL in an array for the greatest element, and each for equal to itself. */
+        boolean comparesAlike() {
+            return this != DOUBLE && this != ARRAY;
+        }
     }
 
     private record Column(String name, Type type) {}
+
+    /** A row of a value of the type, and a number. */
+    private record Pair(Type type, String value, String number) {
+        String row() {
+            return "(%s, %s)".formatted(value, number);
+        }
+
+        String equalTo(Pair other) {
+            return "(%s AND %s)".formatted(compared(type, value, "=", other.value), compared(Type.DOUBLE, number, "=", other.number));
+        }
+    }
 
     private record Relation(String sql, List<Column> columns) {}
 
@@ -71,6 +102,24 @@ final class RandomSql {
 
     RandomSql(long seed) {
         random = new Random(seed);
+    }
+
+    /** Teaches DuckDB to compare doubles as IEEE 754 does, and arrays as the standard compares rows. */
+    static List<String> macrosForDuckDb() {
+        List<String> macros = new ArrayList<>(List.of(
+                "unsure(a, b) AS list_filter(list_zip(a, b, true), lambda pair: (pair[1] = pair[2]) IS NOT TRUE)",
+                "differ(a, b) AS len(a) <> len(b) OR len(list_filter(list_zip(a, b), lambda pair: pair[1] <> pair[2])) > 0",
+                "joined(a, b) AS a || b"));
+        for (String operator : OPERATORS) {
+            String known = "\"%2$s %1$s\"(a, b) AS CASE WHEN a IS NULL OR b IS NULL THEN NULL ";
+            macros.add((known + "WHEN isnan(a) OR isnan(b) THEN '%1$s' = '<>' ELSE a %1$s b END")
+                    .formatted(operator, Type.DOUBLE));
+            macros.add((known + "WHEN '%1$s' IN ('=', '<>') AND differ(a, b) THEN '%1$s' = '<>'"
+                            + " WHEN len(unsure(a, b)) = 0 THEN len(a) %1$s len(b)"
+                            + " ELSE unsure(a, b)[1][1] %1$s unsure(a, b)[1][2] END")
+                    .formatted(operator, Type.ARRAY));
+        }
+        return macros.stream().map(macro -> "CREATE MACRO " + macro).toList();
     }
 
     List<Statement> tables() {
@@ -103,8 +152,13 @@ final class RandomSql {
         return Statement.of(oneOf(
                 () -> "DELETE FROM w WHERE " + condition,
                 () -> "UPDATE w SET %s = %s WHERE %s".formatted(pick("a", "b"), value, condition),
-                () -> "INSERT INTO w SELECT * FROM %s w WHERE %s ORDER BY 1, 2, 3, 4, 5, 6 LIMIT 3"
-                        .formatted(pick("t", "u", "v"), condition),
+                () -> {
+                    Column column = pick(COLUMNS);
+                    return "UPDATE w SET %s = %s WHERE %s"
+                            .formatted(column.name(), nearby(column.type(), target), condition);
+                },
+                () -> "INSERT INTO w SELECT * FROM %s w WHERE %s ORDER BY %s LIMIT 3"
+                        .formatted(pick("t", "u", "v"), condition, positions(COLUMNS.size())),
                 () ->
                         ("MERGE INTO w USING (SELECT DISTINCT a FROM %s ORDER BY 1 LIMIT 3) x ON w.%s = x.a WHEN MATCHED AND %s THEN DELETE"
                                         + " WHEN MATCHED THEN UPDATE SET b = %s WHEN NOT MATCHED THEN INSERT (a) VALUES (x.a)")
@@ -115,9 +169,17 @@ final class RandomSql {
                                         value)));
     }
 
+    private String nearby(Type type, Scope target) {
+        return type == Type.BIGINT ? constant(type) : expression(type, new Scope(target.columns(), 0), 1);
+    }
+
+    private static String positions(int count) {
+        return listOf(count, at -> String.valueOf(at + 1));
+    }
+
     /** A query whose columns are c0, c1 and so on, of the given types. */
     private String query(List<Type> types, int depth) {
-        String all = listOf(types.size(), at -> String.valueOf(at + 1));
+        String all = positions(types.size());
         return switch (random.nextInt(depth > 0 ? 10 : 9)) {
             case 9 ->
                 "(%s) %s (%s)"
@@ -181,8 +243,10 @@ final class RandomSql {
                         "sum(DISTINCT %s)",
                         "min(%s)",
                         "max(%s)");
-            case DOUBLE, DECIMAL -> pick("sum(%s)", "min(%s)", "max(%s)");
-            case VARCHAR -> pick("min(%s)", "max(%s)");
+            case DOUBLE -> pick("sum(%s)", "min(%s)", GREATEST_NUMBER);
+            case DECIMAL -> pick("sum(%s)", "min(%s)", "max(%s)");
+            case VARCHAR, DATE, TIMESTAMP -> pick("min(%s)", "max(%s)");
+            case ARRAY -> chance(2) ? "min(%s)" : "array_agg(%1$s ORDER BY %1$s)".formatted(column(Type.BIGINT, columns));
             case BOOLEAN -> pick("bool_or(%s)", "bool_and(%s)");
         };
         String filter = chance(5) ? " FILTER (WHERE %s)".formatted(expression(Type.BOOLEAN, rows, 1)) : "";
@@ -198,9 +262,10 @@ final class RandomSql {
         String value = expression(type, rows, 1);
         String partition = chance(2) ? "PARTITION BY " + pick(kept).name() : "";
         String fully = "ORDER BY "
-                + kept.stream().map(column -> column.name() + direction()).collect(joining(", "));
-        String partly = "ORDER BY " + pick(kept).name() + direction();
-        String sum = pick("sum(%s)", "min(%s)", "max(%s)", "count(%s)").formatted(value);
+                + kept.stream().map(column -> column.name() + direction(column)).collect(joining(", "));
+        Column first = pick(kept);
+        String partly = "ORDER BY " + first.name() + direction(first);
+        String sum = pick("sum(%s)", "min(%s)", GREATEST_NUMBER, "count(%s)").formatted(value);
         String frame = "ROWS BETWEEN %s AND %s"
                 .formatted(
                         pick("UNBOUNDED PRECEDING", "2 PRECEDING", "1 PRECEDING", "CURRENT ROW"),
@@ -228,9 +293,9 @@ final class RandomSql {
 
     private String over(List<Type> types, Relation from) {
         Scope rows = new Scope(from.columns(), 0);
-        String last = from.columns().getLast().name();
+        Column last = from.columns().getLast();
         return "SELECT " + outputs(types, rows) + " FROM " + from.sql()
-                + (chance(2) ? " WHERE %s %s %d".formatted(last, operator(), random.nextInt(4)) : "");
+                + (chance(2) ? " WHERE " + compared(last.type(), last.name(), operator(), "" + random.nextInt(4)) : "");
     }
 
     private Relation relation(int depth) {
@@ -242,6 +307,13 @@ final class RandomSql {
             List<Type> types = List.of(Type.BIGINT, type());
             Relation right = derived(select(types, left.columns(), 0), types);
             return joined(left, pick("JOIN LATERAL", "LEFT JOIN LATERAL"), right, " ON true");
+        }
+        if (chance(8)) {
+            String alias = "r" + aliases++;
+            Relation elements = new Relation(
+                    "UNNEST(%s) %s(c0)".formatted(expression(Type.ARRAY, new Scope(left.columns(), 0), random.nextInt(2)), alias),
+                    List.of(new Column(alias + ".c0", Type.BIGINT)));
+            return joined(left, pick("JOIN", "LEFT JOIN"), elements, " ON true");
         }
         Relation right = source(depth);
         if (chance(6)) {
@@ -268,7 +340,7 @@ final class RandomSql {
         }
         String alias = "r" + aliases++;
         String table = chance(12) ? "(VALUES %s)".formatted(listOf(random.nextInt(1, 3), _ -> row())) : pick(TABLES);
-        return new Relation("%s %s(a, b, d, m, s, f)".formatted(table, alias), named(alias, COLUMNS));
+        return new Relation("%s %s(%s)".formatted(table, alias, listOf(COLUMNS.size(), at -> COLUMNS.get(at).name())), named(alias, COLUMNS));
     }
 
     private Relation derived(String query, List<Type> types) {
@@ -281,7 +353,18 @@ final class RandomSql {
     }
 
     private String correlation(List<Column> one, List<Column> other) {
-        return "%s %s %s".formatted(column(Type.BIGINT, one), chance(3) ? operator() : "=", column(Type.BIGINT, other));
+        Type type = chance(4) ? type() : Type.BIGINT;
+        return compared(type, column(type, one), chance(3) ? operator() : "=", column(type, other));
+    }
+
+    private static String compared(Type type, String left, String operator, String right) {
+        return (type.comparesAlike() ? "%2$s %3$s %4$s" : "{%2$s %3$s %4$s|\"%1$s %3$s\"(%2$s, %4$s)}")
+                .formatted(type, left, operator, right);
+    }
+
+    /** DuckDB is given the definition of a test, if it would compare the type in another way. */
+    private static String defined(Type type, String test, String definition) {
+        return type.comparesAlike() ? test : "{%s|%s}".formatted(test, definition);
     }
 
     private String outputs(List<Type> types, Scope scope) {
@@ -295,6 +378,8 @@ final class RandomSql {
         Supplier<String> same = () -> expression(type, scope, random.nextInt(depth));
         Supplier<String> test = () -> expression(Type.BOOLEAN, scope, random.nextInt(depth));
         Supplier<String> whole = () -> expression(Type.BIGINT, scope, random.nextInt(depth));
+        Supplier<String> time = () -> expression(pick(Type.DATE, Type.TIMESTAMP), scope, depth - 1);
+        Supplier<String> array = () -> expression(Type.ARRAY, scope, depth - 1);
         if (scope.subqueries() > 0 && chance(type == Type.BOOLEAN ? 3 : 8)) {
             return type == Type.BOOLEAN ? subqueryTest(scope) : scalarSubquery(type, scope);
         }
@@ -307,7 +392,12 @@ final class RandomSql {
         if (chance(type == Type.BOOLEAN ? 6 : 2)) {
             return oneOf(
                     () -> "coalesce(%s, %s)".formatted(same.get(), same.get()),
-                    () -> "nullif(%s, %s)".formatted(same.get(), same.get()),
+                    () -> {
+                        String value = same.get();
+                        String other = same.get();
+                        return defined(type, "nullif(%s, %s)".formatted(value, other),
+                                "CASE WHEN %s THEN NULL ELSE %s END".formatted(compared(type, value, "=", other), value));
+                    },
                     () -> "CASE WHEN %s THEN %s END".formatted(test.get(), same.get()),
                     () -> "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END"
                             .formatted(test.get(), same.get(), test.get(), same.get(), same.get()),
@@ -320,6 +410,9 @@ final class RandomSql {
                         () -> "(%s %s %s)".formatted(same.get(), pick("+", "-", "*"), same.get()),
                         () -> pick("(%s %% 2)", "abs(%s)", "(- %s)").formatted(same.get()),
                         () -> cast(expression(pick(Type.BOOLEAN, Type.DECIMAL), scope, depth - 1), type),
+                        () -> chance(2)
+                                ? pick("(year(%s) - 2023)", "month(%s)", "day(%s)").formatted(time.get())
+                                : pick("{cardinality|len}(%s)", "{element_at|list_extract}(%s, 2)", "{element_at|list_extract}(%s, -1)").formatted(array.get()),
                         () -> pick("length(%s)", "TRY_CAST(nullif(%s, '') AS bigint)")
                                 .formatted(column(Type.VARCHAR, scope.columns())));
             case DOUBLE, DECIMAL ->
@@ -331,7 +424,28 @@ final class RandomSql {
                         () -> pick("upper(%s)", "substr(%s, 2)", "reverse(%s)").formatted(same.get()),
                         () -> cast(whole.get(), type));
             case BOOLEAN -> chance(3) ? logic(test) : comparison(scope, depth);
+            case DATE, TIMESTAMP ->
+                cast(oneOf(
+                        time,
+                        () -> "date_trunc('%s', %s)".formatted(pick("day", "week", "month", "quarter", "year"), time.get()),
+                        () -> "%s %s INTERVAL '1' %s".formatted(time.get(), pick("+", "-"), pick("DAY", "MONTH", "YEAR"))), type);
+            case ARRAY ->
+                oneOf(
+                        () -> "ARRAY[%s]".formatted(listOf(random.nextInt(1, 3), _ -> whole.get())),
+                        () -> "{concat|joined}(%s, %s)".formatted(same.get(), same.get()),
+                        () -> pick("{array_sort|list_sort}(%s)", "{reverse|list_reverse}(%s)", "{slice|list_slice}(%s, 1, 2)").formatted(same.get()),
+                        () -> withLambda(same.get(), scope));
         };
+    }
+
+    private String withLambda(String array, Scope scope) {
+        String element = "e" + aliases++;
+        List<Column> usable = new ArrayList<>(List.of(new Column(element, Type.BIGINT)));
+        scope.columns().stream().filter(column -> !column.name().contains("(")).forEach(usable::add);
+        boolean filters = chance(2);
+        return "{|list_}%1$s(%2$s, {%3$s ->|lambda %3$s:} %3$s %4$s %5$s)"
+                .formatted(filters ? "filter" : "transform", array, element, filters ? operator() : "+",
+                        expression(Type.BIGINT, new Scope(usable, 0), random.nextInt(2)));
     }
 
     private String logic(Supplier<String> test) {
@@ -343,42 +457,49 @@ final class RandomSql {
     private String comparison(Scope scope, int depth) {
         Type type = type();
         Supplier<String> value = () -> expression(type, scope, random.nextInt(depth));
-        Supplier<String> number =
-                () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
+        Supplier<String> whole = () -> expression(Type.BIGINT, scope, random.nextInt(depth));
+        Supplier<String> number = () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
+        Supplier<String> time = () -> expression(pick(Type.DATE, Type.TIMESTAMP), scope, random.nextInt(depth));
         String not = pick("", "", "NOT ");
         return "("
                 + oneOf(
-                        () -> "%s %s %s".formatted(value.get(), operator(), value.get()),
-                        () -> "%s %s %s"
-                                .formatted(
-                                        number.get(),
-                                        operator(),
-                                        chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
+                        () -> compared(type, value.get(), operator(), value.get()),
+                        () -> compared(Type.DOUBLE, number.get(), operator(), chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
+                        () -> oneOf(
+                                () -> compared(Type.DATE, time.get(), operator(), chance(3) ? time.get() : constant(pick(Type.DATE, Type.TIMESTAMP))),
+                                () -> "year(%s) %s %s".formatted(time.get(), operator(), pick(1969, 1970, 2023, 2024))),
                         () -> "%s IS %sNULL".formatted(value.get(), not),
                         () -> "%s IS %sDISTINCT FROM %s".formatted(value.get(), not, value.get()),
-                        () -> "%s %sBETWEEN %s AND %s".formatted(value.get(), not, value.get(), value.get()),
-                        () -> "%s %sIN (%s)"
-                                .formatted(
-                                        value.get(),
-                                        not,
-                                        listOf(random.nextInt(1, 5), _ -> chance(6) ? value.get() : constant(type))),
+                        () -> between(type, value.get(), not, value.get(), value.get()),
+                        () -> inList(type, value.get(), not,
+                                Stream.generate(() -> chance(6) ? value.get() : constant(type)).limit(random.nextInt(1, 5)).toList()),
                         () -> "%s %sLIKE '%s'"
                                 .formatted(
                                         expression(Type.VARCHAR, scope, depth - 1),
                                         not,
                                         pick("a%", "%b", "_", "%_b%", "1", "%")),
-                        () ->
-                                "{(%1$s, %2$s) IN ((%3$s, %4$s), (%5$s, %6$s))|(%1$s = %3$s AND %2$s = %4$s) OR (%1$s = %5$s AND %2$s = %6$s)}"
-                                        .formatted(
-                                                value.get(),
-                                                number.get(),
-                                                constant(type),
-                                                constant(Type.BIGINT),
-                                                value.get(),
-                                                constant(Type.BIGINT)),
-                        () -> "{(%1$s, %2$s) = (%3$s, %4$s)|%1$s = %3$s AND %2$s = %4$s}"
-                                .formatted(value.get(), number.get(), value.get(), number.get()))
+                        () -> {
+                            Pair left = new Pair(type, value.get(), number.get());
+                            Pair one = new Pair(type, constant(type), constant(Type.BIGINT));
+                            Pair other = new Pair(type, value.get(), whole.get());
+                            return "{%s IN (%s, %s)|%s OR %s}".formatted(left.row(), one.row(), other.row(), left.equalTo(one), left.equalTo(other));
+                        },
+                        () -> {
+                            Pair left = new Pair(type, value.get(), number.get());
+                            Pair right = new Pair(type, value.get(), number.get());
+                            return "{%s = %s|%s}".formatted(left.row(), right.row(), left.equalTo(right));
+                        })
                 + ")";
+    }
+
+    private static String between(Type type, String value, String not, String low, String high) {
+        return defined(type, "%s %sBETWEEN %s AND %s".formatted(value, not, low, high),
+                "%s(%s AND %s)".formatted(not, compared(type, value, ">=", low), compared(type, value, "<=", high)));
+    }
+
+    private static String inList(Type type, String value, String not, List<String> items) {
+        return defined(type, "%s %sIN (%s)".formatted(value, not, String.join(", ", items)),
+                items.stream().map(item -> compared(type, value, "=", item)).collect(joining(" OR ", not + "(", ")")));
     }
 
     private String subqueryTest(Scope scope) {
@@ -387,22 +508,29 @@ final class RandomSql {
         String value = expression(type, plain, random.nextInt(2));
         List<Column> outer = chance(2) ? scope.columns() : List.of();
         String not = pick("", "NOT ");
-        int depth = outer.isEmpty() && chance(3) ? 1 : 0;
+        String operator = operator();
+        String test = compared(type, value, operator, "c0");
+        String query = select(List.of(type), outer, outer.isEmpty() && chance(3) ? 1 : 0);
         return "("
                 + oneOf(
-                        () -> "%sEXISTS (%s)".formatted(not, select(List.of(type), outer, depth)),
-                        () -> "%s %sIN (%s)".formatted(value, not, select(List.of(type), outer, depth)),
-                        () -> "%s %s %s (%s)"
-                                .formatted(value, operator(), pick("ANY", "ALL"), select(List.of(type), outer, depth)),
-                        () ->
-                                ("%1$s({(%2$s, %3$s) IN (%4$s)|SELECT CASE max(CASE c0 = %2$s AND c1 = %3$s WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END)"
-                                                + " WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (%4$s) listed})")
-                                        .formatted(
-                                                not,
-                                                value,
-                                                column(Type.BIGINT, scope.columns()),
-                                                select(List.of(type, Type.BIGINT), outer, 0)))
+                        () -> "%sEXISTS (%s)".formatted(not, query),
+                        () -> defined(type, "%s %sIN (%s)".formatted(value, not, query), not + any(compared(type, value, "=", "c0"), query)),
+                        () -> chance(2)
+                                ? defined(type, "%s %s ANY (%s)".formatted(value, operator, query), any(test, query))
+                                : defined(type, "%s %s ALL (%s)".formatted(value, operator, query), "NOT " + any("NOT " + test, query)),
+                        () -> {
+                            Pair left = new Pair(type, value, column(Type.BIGINT, scope.columns()));
+                            String pairs = select(List.of(type, Type.BIGINT), outer, 0);
+                            return "%s({%s IN (%s)|%s})".formatted(not, left.row(), pairs, any(left.equalTo(new Pair(type, "c0", "c1")), pairs));
+                        })
                 + ")";
+    }
+
+    /** Whether a test holds for any row of a query, which is NULL if it holds for none and is unknown for one. */
+    private static String any(String test, String query) {
+        return ("(SELECT CASE max(CASE %s WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END)"
+                        + " WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (%s) listed)")
+                .formatted(test, query);
     }
 
     private String scalarSubquery(Type type, Scope scope) {
@@ -430,11 +558,19 @@ final class RandomSql {
     private String constant(Type type) {
         String value = switch (type) {
             case BIGINT -> String.valueOf(random.nextInt(-1, 4));
-            case DOUBLE, DECIMAL -> String.valueOf(random.nextInt(-1, 6) / 2.0);
+            case DOUBLE -> chance(3) ? pick("'NaN'", "'NaN'", "'Infinity'", "'-Infinity'", "'-0.0'") : half();
+            case DECIMAL -> half();
             case VARCHAR -> pick("''", "'a'", "'ab'", "'B'", "'1'", "'a '");
             case BOOLEAN -> String.valueOf(random.nextBoolean());
+            case DATE -> "'%s'".formatted(pick(DAYS));
+            case TIMESTAMP -> "'%s %s'".formatted(pick(DAYS), pick("00:00:00", "00:00:00", "12:30:00", "23:59:59.999"));
+            case ARRAY -> "ARRAY[%s]".formatted(listOf(random.nextInt(3), _ -> pick("0", "1", "1", "NULL")));
         };
         return cast(chance(5) ? "NULL" : value, type);
+    }
+
+    private String half() {
+        return String.valueOf(random.nextInt(-1, 6) / 2.0);
     }
 
     private static String cast(String value, Type type) {
@@ -452,11 +588,12 @@ final class RandomSql {
     }
 
     private String operator() {
-        return pick("=", "<>", "<", "<=", ">", ">=");
+        return pick(OPERATORS);
     }
 
-    private String direction() {
-        return pick(" ASC", " DESC") + pick(" NULLS FIRST", " NULLS LAST");
+    /** With {@code NULLS FIRST}, Weft takes NaN and a NULL in an array for the least of values. */
+    private String direction(Column column) {
+        return pick(" ASC", " DESC") + (column.type().comparesAlike() && chance(2) ? " NULLS FIRST" : " NULLS LAST");
     }
 
     private boolean chance(int oneIn) {
