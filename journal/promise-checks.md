@@ -52,5 +52,4 @@ still starting after the three minutes that it allows; its limit is unchanged.
 
 Each of these was seen once or only read, and is the next thing to reproduce.
 
-- After a gateway was paused and `SETTLE WRITES` was sent, other inserts into the same table through that gateway were slow. A fenced write seems to [hold its table's turn](bugs/write-committed-after-the-look.md) while it waits for its client.
 - A job's own check of its held-out rows can be refused memory that the job itself holds, if the pass needs over 32 MB.

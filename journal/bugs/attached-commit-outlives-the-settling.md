@@ -1,16 +1,19 @@
-# A commit that has begun in an attached catalog can take effect after SETTLE WRITES
+# A commit that had begun in an attached catalog could take effect after SETTLE WRITES
 
 - **Area:** sql
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `WriteOutcomesTest.aCommitThatIsOnItsWayToAnAttachedCatalogIsFencedOff`
-- **Known issue:** `SETTLE WRITES` does not stop a write to an attached catalog whose commit has already begun. After a lost connection, look for such a write only once its gateway has ended the statement or has been stopped.
+- **Test:** `WriteOutcomesTest.theSettlingFailsUntilACommitToAnAttachedCatalogHasEnded`, and the tests of records in that class
 
-**How it showed.** It follows from the design, and the test shows it with a stand-in for the connector. If a gateway is paused, or its storage is slow, in the midst of such a commit, a client can settle, look, see nothing and repeat the write, and then has its rows twice.
+**How it showed.** It followed from the design, and a test showed it with a stand-in for the connector. If a gateway was paused, or its storage was slow, in the midst of such a commit, a client could settle, look, see nothing and repeat the write, and then had its rows twice.
 
 **Cause.** The fence is a condition of a transaction in the cluster's catalog. An attached catalog commits by writing a file to its own storage, which knows no such condition.
 
-**Fix.** None yet. [A commit that has not begun](attached-commit-began-after-the-settling.md) is held back. For the rest, one way was thought through but not built: record each such commit in the catalog before it begins, and let `SETTLE WRITES` fail while one is recorded. A paused gateway cannot be told from a dead one, so after a gateway's death that user could not settle until it is back or removed. For Iceberg, the settling could instead commit an empty change that makes the older commit lose, but Iceberg then tries again on the newer version.
+**Fix.** `AttachedCommits` records each such commit in the cluster's catalog before it begins, and that record must pass the fence. `SETTLE WRITES` moves the fence, waits five seconds for the user's records to go, and otherwise fails with `OUTCOME_UNKNOWN`.
+A record goes when its commit ends. Every two seconds each gateway also removes those of its own that no running commit holds, which covers a failed removal, a record that arrived late and an earlier process, and those of gateways that were removed.
+The records are exempt from the catalog's quota, since there is at most one for each running statement, and backups leave them out. For Iceberg, the settling could instead have committed an empty change that makes the older commit lose, but Iceberg then tries again on the newer version.
+We rely on the storage not to carry out a request long after it has failed or its sender has ended. Nothing on our side can call such a request back.
 
-**Cost.** None.
+**Cost.** Two commits in the cluster's catalog for each one to an attached catalog, and short-lived keys under `committing/`. A paused gateway cannot be told from a dead one, so if one dies in the midst of such a commit, that user cannot settle until it is started again or drained.
+Nor can she while a long one of her own is running, such as `expire_snapshots`.

@@ -13,9 +13,9 @@
 **Fix.** Every commit of a statement, be it of rows, a definition, a grant or a model, passes `WriteOutcomes`. It begins only if the client has asked for results in the last eight seconds, and otherwise waits for the next request.
 Waiting alone cannot give certainty: a gateway may be paused between that check and its commit, or read an old request after a pause. So `SETTLE WRITES` rewrites a key of the user's in the catalog. Each commit requires that key to be unchanged, and is sent only once the
 client has answered a reply that was made after the key last changed. No clock is involved in that. The first version of the wait kept one of the engine's few threads, and thirty silent clients stalled the gateway for two minutes; the test caught that, and `LongWait` now gives the thread back.
-An attached catalog commits in its own storage, so there only a commit that has not begun is held back, as docs/tables.md says. The tests use the new statement, so they were not run on the old build.
+The tests use the new statement, so they were not run on the old build.
 
 **Cost.** A new statement, and one small key `settled/<user>` for each user who sends it. A client that asks less often than every eight seconds has its commit delayed to its next request, and one that never asks again no longer commits.
 
-**Second look.** A gateway was paused with ten writes under way, eight times, and no row appeared after the settling and the look; `weft load`, a long `INSERT` and a client that asked every nine seconds all committed. Reading found [a gap for attached catalogs](attached-commit-began-after-the-settling.md), of which [a part stays open](attached-commit-outlives-the-settling.md).
-In the later rounds no further write to that table ended on that gateway within its two seconds. By the code, a write that is fenced off in the midst of its commit waits for its client with its table's turn, so that each other write to that table through that gateway waits 30 seconds, for up to two minutes. That cause was not confirmed.
+**Second look.** A gateway was paused with ten writes under way, eight times, and no row appeared after the settling and the look; `weft load`, a long `INSERT` and a client that asked every nine seconds all committed. Reading found [a gap for attached catalogs](attached-commit-began-after-the-settling.md), and [another](attached-commit-outlives-the-settling.md).
+In the later rounds no further write to that table ended on that gateway within its two seconds. That was [a bug of its own](fenced-write-held-up-its-table.md).

@@ -2,6 +2,7 @@ package dev.weft.sql.trino;
 
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
@@ -15,6 +16,7 @@ import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.tables.connector.scope.AttachedCommits;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.tables.connector.scope.SettleWrites;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
@@ -61,6 +63,7 @@ import io.trino.spi.type.TypeDescriptor;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -75,10 +78,14 @@ public final class SqlEngine implements AutoCloseable {
     static final String TRINO_VERSION = "483";
     private static final Logger log = Logger.get(SqlEngine.class);
     private static final long WATCH_MILLIS = 200;
+    private static final Duration REMOVAL_INTERVAL = Duration.ofSeconds(2);
 
     private final Injector trino;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sql-nodes").factory());
+
+    /** On a gateway, removes the records of commits to attached catalogs that have ended. */
+    private Optional<BackgroundLoop> removal = Optional.empty();
 
     /** How many statements a gateway has run. Those that it runs for the database itself count too. */
     public record StatementCounts(long running, long queued, long refused, long ended, long failed) {}
@@ -96,7 +103,8 @@ public final class SqlEngine implements AutoCloseable {
             ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
-        OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), System::nanoTime));
+        var attachedCommits = new AttachedCommits(node.catalog(), node.self().id());
+        OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());
         var lake = new LakeConnectors(access, credentials, scopes.outcomes(), settings.directory());
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
@@ -152,6 +160,8 @@ public final class SqlEngine implements AutoCloseable {
         engine.part(TaskService.class).serve(node);
         if (node.self().gateway()) {
             engine.startGateway();
+            engine.removal = Optional.of(
+                    BackgroundLoop.start("attached-commits", () -> REMOVAL_INTERVAL, attachedCommits::removeEnded));
             commands.gatewayStarted(engine.part(DispatchManager.class), engine.part(Admission.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
@@ -213,6 +223,7 @@ public final class SqlEngine implements AutoCloseable {
     @Override
     public void close() {
         watcher.shutdownNow();
+        removal.ifPresent(BackgroundLoop::close);
         part(LifeCycleManager.class).stop();
     }
 

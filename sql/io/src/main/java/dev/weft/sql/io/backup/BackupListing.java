@@ -28,7 +28,7 @@ public record BackupListing(
      * is never forgotten.
      */
     private static final List<String> OF_THE_CLUSTER =
-            List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/");
+            List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/", "committing/");
 
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()

@@ -10,6 +10,16 @@ public final class LongWait {
 
     private LongWait() {}
 
+    /** Does work, and before each long wait in it gives up something that others should not wait for. */
+    public static void givingUp(Runnable release, Runnable work) {
+        Runnable engine = LISTENER.orElse(() -> {});
+        ScopedValue.where(LISTENER, () -> {
+                    release.run();
+                    engine.run();
+                })
+                .run(work);
+    }
+
     public static void announce() {
         LISTENER.orElse(() -> {}).run();
     }

@@ -10,6 +10,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.TooManyConflicts;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -123,14 +125,13 @@ public final class TableCommitter {
         List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
         Set<FileRef> removed = Set.copyOf(changes.removed());
         Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
-        Lock turn = turns.get(seen.id());
         // Those who queue behind a commit that waits for a majority are waiting for it too.
         Deadline deadline = Deadline.after(PATIENCE);
-        boolean hasTurn = awaitTurn(turn, deadline);
+        Runnable endTurn = awaitTurn(turns.get(seen.id()), deadline);
         try (PinnedSnapshot pin = patiently(deadline, store::pin)) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
                     TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
-            apply(deadline, change -> {
+            Consumer<Transaction.Builder> rule = change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 List<Subtree> before = table.current().roots();
                 List<Subtree> roots = new ArrayList<>();
@@ -157,18 +158,27 @@ public final class TableCommitter {
                         Instant.now(),
                         table.current().definition(),
                         roots);
-            });
+            };
+            LongWait.givingUp(endTurn, () -> apply(deadline, rule));
         } finally {
-            if (hasTurn) {
-                turn.unlock();
-            }
+            endTurn.run();
         }
     }
 
-    /** Taking turns only spares conflicts, so a commit whose turn does not come in time goes ahead without it. */
-    private static boolean awaitTurn(Lock turn, Deadline deadline) {
+    /**
+     * Taking turns only spares conflicts, so a commit whose turn does not come in time goes ahead without it, and one
+     * that has to wait for its client gives it up.
+     *
+     * @return what ends the turn, and may be run more than once
+     */
+    private static Runnable awaitTurn(Lock turn, Deadline deadline) {
         try {
-            return turn.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS);
+            AtomicBoolean held = new AtomicBoolean(turn.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS));
+            return () -> {
+                if (held.getAndSet(false)) {
+                    turn.unlock();
+                }
+            };
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TrinoException(USER_CANCELED, "The statement was cancelled; nothing was changed", e);

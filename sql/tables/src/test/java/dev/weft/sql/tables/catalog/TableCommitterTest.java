@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
@@ -15,6 +16,8 @@ import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.sql.tables.connector.scope.AttachedCommits;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -22,6 +25,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;
@@ -36,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +95,27 @@ final class TableCommitterTest {
         change(table(), 1, List.of());
 
         assertThat(table().current().roots()).containsAll(before).hasSize(2);
+    }
+
+    @Test
+    void aCommitThatWaitsForItsClientLetsOthersHaveTheTable() {
+        WriteOutcomes outcomes = new WriteOutcomes(node.catalog(), new AttachedCommits(node.catalog(), node.self().id()), () -> 0);
+        ConnectorSession session = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> "silent");
+        Runnable duringTheWait = () -> {
+            // Without its turn, this insert would go ahead only after thirty seconds.
+            assertThat(CompletableFuture.runAsync(this::insert, Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofSeconds(25));
+            outcomes.replied("silent", "next");
+            outcomes.asked("silent", "next");
+        };
+
+        ScopedValue.where(LongWait.LISTENER, duringTheWait)
+                .run(() -> outcomes.witnessing(session, () -> {
+                    insert();
+                    return null;
+                }));
+
+        assertThat(table().current().files()).isEqualTo(2);
     }
 
     @Test

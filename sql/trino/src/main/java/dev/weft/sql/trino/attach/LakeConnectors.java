@@ -33,6 +33,7 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SaveMode;
 import io.trino.spi.connector.WriterScalingOptions;
+import io.trino.spi.procedure.Procedure;
 import io.trino.spi.transaction.IsolationLevel;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Makes the connectors of attached catalogs, and puts them under Weft's rules for access and for retries. */
 public final class LakeConnectors implements Plugin {
@@ -208,6 +210,11 @@ public final class LakeConnectors implements Plugin {
                 }
                 return Overlay.call(metadata, method, arguments);
             });
+        }
+
+        @Override
+        public Set<Procedure> getProcedures() {
+            return base.getProcedures().stream().map(outcomes::witnessingAttached).collect(Collectors.toSet());
         }
 
         private static boolean replaces(Method method, Object[] arguments) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.connector.scope.AttachedCommits;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.client.QueryError;
@@ -21,7 +22,7 @@ final class RetryAdviceTest {
     private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> QUERY);
 
     private final Catalog catalog = new MemoryCluster().addNode().catalog();
-    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, () -> 0);
+    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, new AttachedCommits(catalog, "unused"), () -> 0);
     private final RetryAdvice advice = new RetryAdvice(outcomes);
 
     RetryAdviceTest() {

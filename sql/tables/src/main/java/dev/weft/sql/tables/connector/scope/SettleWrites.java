@@ -1,27 +1,38 @@
 package dev.weft.sql.tables.connector.scope;
 
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Condition;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.connector.ColumnMetadata;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * {@code SETTLE WRITES}, after which no statement of the same user can commit whose client had stopped listening. It
- * only rewrites the user's fence, a key in the catalog. Each statement's commit requires that the fence is unchanged,
+ * rewrites the user's fence, a key in the catalog. Each statement's commit requires that the fence is unchanged,
  * and is sent only if the client has listened since it last changed. No clock is involved, so this holds also for a
- * commit that is delayed in a paused gateway or in the network.
+ * commit that is delayed in a paused gateway or in the network. A commit to an attached catalog cannot be stopped once
+ * it has begun, so the statement succeeds only when those of the user's {@link AttachedCommits} have ended.
  */
 public record SettleWrites(Catalog catalog) implements Extension, Command {
     private static final String FENCES = "settled/";
+
+    /** How long to wait for commits to attached catalogs. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
 
     /** The revision at which a user last settled, or zero. */
     static long revision(Snapshot snapshot, String user) {
@@ -58,6 +69,7 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
     public List<List<Object>> run(Context context) {
         try {
             settle(context.scope().user());
+            awaitAttachedCommits(context.scope().user(), Deadline.after(PATIENCE));
         } catch (CatalogUnavailable e) {
             throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(e.getMessage() + "; the statement can be retried", e);
         }
@@ -67,5 +79,21 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
     void settle(String user) {
         catalog.update(
                 snapshot -> Transaction.on(snapshot).put(FENCES + user, true).build());
+    }
+
+    /** Waits for the commits that are recorded now. Those that follow have passed the new fence. */
+    void awaitAttachedCommits(String user, Deadline deadline) {
+        Map<String, Member> awaited = AttachedCommits.of(catalog.snapshot(), user);
+        while (!awaited.isEmpty()) {
+            if (deadline.passed() || Thread.currentThread().isInterrupted()) {
+                throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                        ("The outcome of a write is not known yet: the gateway at %s has begun to commit it in an attached catalog."
+                                        + " Send SETTLE WRITES again; if that gateway is down, first start it or drain it")
+                                .formatted(awaited.values().iterator().next().address()),
+                        null);
+            }
+            LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
+            awaited.keySet().retainAll(AttachedCommits.of(catalog.snapshot(), user).keySet());
+        }
     }
 }

@@ -5,7 +5,6 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -17,6 +16,10 @@ import io.trino.spi.ErrorType;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.procedure.Procedure;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentMap;
@@ -42,6 +45,8 @@ public final class WriteOutcomes {
     private static final Pattern COMMITTING =
             Pattern.compile("(finish|create|drop|rename|set|add|truncate|execute)[A-Z].*");
 
+    private static final MethodHandle CALL_ATTACHED = findCallAttached();
+
     /** What a statement has changed. */
     public enum Outcome {
         NOTHING,
@@ -51,11 +56,13 @@ public final class WriteOutcomes {
     }
 
     private final Catalog catalog;
+    private final AttachedCommits attachedCommits;
     private final LongSupplier nanoTime;
     private final ConcurrentMap<String, Progress> statements = remembered();
     private final ConcurrentMap<String, ClientPresence> clients = remembered();
 
-    public WriteOutcomes(Catalog catalog, LongSupplier nanoTime) {
+    public WriteOutcomes(Catalog catalog, AttachedCommits attachedCommits, LongSupplier nanoTime) {
+        this.attachedCommits = attachedCommits;
         this.catalog = catalog;
         this.nanoTime = nanoTime;
     }
@@ -98,7 +105,7 @@ public final class WriteOutcomes {
     /** Records the commits of a connector that keeps its tables in the cluster's catalog. */
     public ConnectorMetadata witnessing(ConnectorMetadata metadata) {
         return aroundCommits(metadata, (session, commit) -> {
-            // The witness would wait too, but by then the commit has its table's turn.
+            // The witness would wait too, but the commit would then go on without its table's turn.
             new Witness(session.getQueryId(), session.getUser()).awaitClient(catalog.latest());
             return witnessing(session, commit);
         });
@@ -106,9 +113,43 @@ public final class WriteOutcomes {
 
     /** Records the commits of a connector that keeps its tables elsewhere. Each call that changes them counts as one. */
     public ConnectorMetadata witnessingAttached(ConnectorMetadata metadata) {
-        return aroundCommits(metadata, (session, commit) -> {
-            Witness witness = new Witness(session.getQueryId(), session.getUser());
-            witness.awaitClientWithoutFence();
+        return aroundCommits(metadata, this::commitAttached);
+    }
+
+    /** Records each call of such a connector's procedure as a commit. Its first parameter must be the session. */
+    public Procedure witnessingAttached(Procedure procedure) {
+        MethodHandle original = procedure.getMethodHandle();
+        MethodHandle witnessed = MethodHandles.insertArguments(CALL_ATTACHED, 0, this, original)
+                .asCollector(Object[].class, original.type().parameterCount())
+                .asType(original.type());
+        return new Procedure(
+                procedure.getSchema(),
+                procedure.getName(),
+                procedure.getArguments(),
+                witnessed,
+                procedure.requiresNamedArguments());
+    }
+
+    private void callAttached(MethodHandle procedure, Object[] arguments) throws Throwable {
+        commitAttached((ConnectorSession) arguments[0], () -> procedure.invokeWithArguments(arguments));
+    }
+
+    private static MethodHandle findCallAttached() {
+        try {
+            return MethodHandles.lookup()
+                    .findVirtual(
+                            WriteOutcomes.class,
+                            "callAttached",
+                            MethodType.methodType(void.class, MethodHandle.class, Object[].class));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Object commitAttached(ConnectorSession session, ScopedValue.CallableOp<Object, Throwable> commit)
+            throws Throwable {
+        Witness witness = new Witness(session.getQueryId(), session.getUser());
+        return attachedCommits.run(session.getUser(), witness::awaitClient, () -> {
             witness.progress.begin();
             try {
                 Object result = commit.call();
@@ -191,19 +232,6 @@ public final class WriteOutcomes {
                     Thread.currentThread().interrupt();
                     throw ended();
                 }
-            }
-        }
-
-        /** A commit outside the catalog cannot require that the fence is unchanged, so we look at the fence last. */
-        void awaitClientWithoutFence() {
-            Snapshot seen = catalog.latest();
-            try {
-                do {
-                    awaitClient(seen);
-                    seen = catalog.snapshot();
-                } while (!listensSince(SettleWrites.revision(seen, user)));
-            } catch (CatalogUnavailable e) {
-                throw WeftError.ofCommand(e);
             }
         }
 

@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.procedure.Procedure;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +36,23 @@ final class WriteOutcomesTest {
 
     private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> ANN);
 
-    private final Catalog catalog = new MemoryCluster().addNode().catalog();
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final ClusterNode other = cluster.addNode();
+    private final Catalog catalog = other.catalog();
+    private final String gateway = cluster.addNode().self().id();
+    private volatile boolean cutOff;
+    private final AttachedCommits attachedCommits = new AttachedCommits(
+            Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+                if (cutOff && !method.getName().equals("latest")) {
+                    throw new CatalogUnavailable("No majority");
+                }
+                return Overlay.call(catalog, method, arguments);
+            }),
+            gateway);
     private final Semaphore looksAtClock = new Semaphore(0);
     private volatile long nowNanos;
     private boolean stored;
-    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, () -> {
+    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, attachedCommits, () -> {
         looksAtClock.release();
         return nowNanos;
     });
@@ -98,7 +117,7 @@ final class WriteOutcomesTest {
                 Catalog.class,
                 (_, method, arguments) ->
                         method.getName().equals("latest") ? stale : Overlay.call(catalog, method, arguments));
-        WriteOutcomes behind = new WriteOutcomes(lagging, () -> 0);
+        WriteOutcomes behind = new WriteOutcomes(lagging, new AttachedCommits(lagging, gateway), () -> 0);
         behind.replied(ANN, "first");
         behind.asked(ANN, "first");
         new SettleWrites(catalog).settle(ANN);
@@ -131,12 +150,87 @@ final class WriteOutcomesTest {
     }
 
     @Test
-    @KnownBug(value = "attached-commit-outlives-the-settling", failsWith = "a change after SETTLE WRITES")
-    void aCommitThatIsOnItsWayToAnAttachedCatalogIsFencedOff() {
-        outcomes.witnessingAttached(storage(() -> new SettleWrites(catalog).settle(ANN)))
-                .dropSchema(SESSION, "lake", false);
+    void theSettlingFailsUntilACommitToAnAttachedCatalogHasEnded() {
+        writeAttached(() -> {
+            attachedCommits.removeEnded();
+            new AttachedCommits(catalog, other.self().id()).removeEnded();
+            assertCannotSettle();
+            settle("bob");
+        });
 
-        assertThat(stored).as("a change after SETTLE WRITES").isFalse();
+        settle(ANN);
+        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
+    }
+
+    @Test
+    void theSettlingFailsUntilAProcedureOfAnAttachedCatalogHasEnded() throws Throwable {
+        MethodHandle body = MethodHandles.lookup()
+                .bind(this, "rollBack", MethodType.methodType(void.class, ConnectorSession.class));
+
+        outcomes.witnessingAttached(new Procedure("system", "roll_back", List.of(), body))
+                .getMethodHandle()
+                .invoke(SESSION);
+
+        assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.COMMITTED);
+        settle(ANN);
+    }
+
+    void rollBack(ConnectorSession session) {
+        assertCannotSettle();
+    }
+
+    @Test
+    void aRecordThatCouldNotBeRemovedGoesLater() {
+        writeAttached(() -> cutOff = true);
+        assertCannotSettle();
+
+        cutOff = false;
+        attachedCommits.removeEnded();
+
+        settle(ANN);
+    }
+
+    @Test
+    void aGatewaysNextProcessRemovesItsRecords() {
+        writeAttached(() -> cutOff = true);
+
+        new AttachedCommits(catalog, gateway).removeEnded();
+
+        settle(ANN);
+    }
+
+    @Test
+    void theRecordsOfARemovedGatewayGo() {
+        writeAttached(() -> cutOff = true);
+
+        other.membership().remove(gateway);
+
+        settle(ANN);
+        new AttachedCommits(catalog, other.self().id()).removeEnded();
+        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
+    }
+
+    @Test
+    void aWriteToAnAttachedCatalogThatCannotBeRecordedChangesNothing() {
+        cutOff = true;
+
+        assertThatThrownBy(() -> writeAttached(() -> {})).hasMessageContaining("nothing was changed");
+        assertThat(stored).isFalse();
+        assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.NOTHING);
+    }
+
+    private void writeAttached(Runnable duringCommit) {
+        outcomes.witnessingAttached(storage(duringCommit)).dropSchema(SESSION, "lake", false);
+    }
+
+    private void settle(String user) {
+        SettleWrites statement = new SettleWrites(catalog);
+        statement.settle(user);
+        statement.awaitAttachedCommits(user, Deadline.after(Duration.ZERO));
+    }
+
+    private void assertCannotSettle() {
+        assertThatThrownBy(() -> settle(ANN)).hasMessageContaining("not known yet");
     }
 
     /** The connector of an attached catalog, whose every change reaches its storage only after something else has happened. */
