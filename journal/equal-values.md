@@ -23,3 +23,5 @@ order of the rows. At first a source sorted its arrays and rows instead, which h
 We had also guessed too narrowly. Trino writes a new entry over the one that it displaces and never clears a flag for NULL, so
 `max_by(x, key, n)` was wrong even for a plain string, once a NULL had been among the best. `ClearedSlots` now gives Trino's own four aggregates
 writers that clear the memory first. That covers every query and window with no change to plans, and the sort is gone.
+
+**Later.** Letting one side of an equality stand in for the other was repeatable, but [it was also wrong](bugs/equal-values-stood-in-for-each-other.md). No query does so any more.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 264, 253 are fixed and 11 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 269, 261 are fixed and 8 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -63,13 +63,16 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A row that held a NULL got the wrong answer from a list of rows, and DELETE removed rows that it did not name](row-with-a-null-in-a-list-of-rows.md) |  | fixed |
 | WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
 | WRONG | [A write to an attached catalog could begin its commit after SETTLE WRITES had succeeded](attached-commit-began-after-the-settling.md) |  | fixed |
-| WRONG | [A commit that has begun in an attached catalog can take effect after SETTLE WRITES](attached-commit-outlives-the-settling.md) |  | **open** |
+| WRONG | [A commit that had begun in an attached catalog could take effect after SETTLE WRITES](attached-commit-outlives-the-settling.md) |  | fixed |
+| WRONG | [A rollback of an attached table by CALL was not counted as a commit](called-procedure-of-an-attached-catalog-was-no-commit.md) |  | fixed |
 | WRONG | [A write that was reported as cancelled, killed or timed out had sometimes taken effect](cancelled-write-took-effect.md) | J4 | fixed |
 | WRONG | [In a filter, CASE NULL WHEN IS DISTINCT FROM x took no branch](case-of-null-took-no-branch-in-a-filter.md) |  | fixed |
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
 | WRONG | [IN missed equal values whose bits differ, and IN and ALL took NaN for a number](equal-values-in-lists.md) | D10 | fixed |
+| WRONG | [A join on timestamps with zones, or on doubles, lost rows and showed the other side's value](equal-values-stood-in-for-each-other.md) |  | fixed |
+| WRONG | [A join's condition was dropped when another made its two sides the same](equality-was-dropped-when-its-sides-became-the-same.md) |  | fixed |
 | WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
@@ -80,18 +83,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
+| WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
+| HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
-| PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches fails](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | **open** |
+| PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
-| PROMISE | [Comparing a truncated time with a constant in its type's first year fails](truncated-time-compared-with-the-first-year-fails.md) |  | **open** |
+| PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
 

@@ -1,17 +1,17 @@
-# Comparing a timestamp's day with a date that no timestamp reaches fails
+# Comparing a timestamp's day with a date that no timestamp reaches failed
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `FarDatesTest.theDayOfATimestampIsBeforeADateThatNoTimestampReaches`
-- **Known issue:** Comparing the date of a timestamp with a constant that is millions of years away, such as `DATE '5881580-07-11'`, can fail with "cannot be represented as timestamp". Use a nearer bound, such as `DATE '9999-12-31'`.
+- **Test:** `FarDatesTest.theDayOfATimestampIsBeforeADateThatNoTimestampReaches`, `FarDatesTest.aTimeLiesBetweenTheEndsOfThoseWithAZone`
 
-**How it showed.** `date_trunc('year', CAST(at AS date)) < DATE '5881580-07-11'` fails where it should be true. It was met while trying the cousins of
+**How it showed.** `date_trunc('year', CAST(at AS date)) < DATE '5881580-07-11'` failed where it should be true. It was met while trying the cousins of
 [a comparison with a type's last year](truncated-time-compared-with-the-last-year.md).
 
-**Cause.** Not traced. The error suggests that the planner moves the cast from the column to the constant, which does not fit in a timestamp.
+**Cause.** The planner moves a cast from the column to the constant, and did not expect that the constant might not fit.
 
-**Fix.** None has been tried.
+**Fix.** With a constant that is over 50,000 years away, at either end, the comparison stays as written. That also mends a date compared with the first timestamp, with or without a zone. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+A timestamp itself is compared with a date by making the date a timestamp, so `at < DATE '5881580-07-11'` still gives the clear error of that cast.
 
-**Cost.** None.
+**Cost.** Such a comparison skips no files.

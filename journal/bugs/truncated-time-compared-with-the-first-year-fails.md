@@ -1,17 +1,16 @@
-# Comparing a truncated time with a constant in its type's first year fails
+# Comparing a truncated time with a constant in its type's first year failed
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `FarDatesTest.theYearOfATimestampIsAfterTheFirstThatItsTypeCanHold`
-- **Known issue:** Comparing `date_trunc` with a constant in the very first year of its type, such as `TIMESTAMP '-290308-12-25 00:00:00'`, fails with an internal error. Use a nearer bound.
+- **Test:** `FarDatesTest.theYearOfATimestampIsAfterTheFirstThatItsTypeCanHold`, `FarDatesTest.aYearLiesBetweenTheFirstAndTheLastOfItsType`
 
-**How it showed.** `date_trunc('year', at) >= TIMESTAMP '-290308-12-25 00:00:00'` fails with "long overflow", and the like with `DATE '-5877641-06-24'` with another error.
-It was met while trying to break the fix for [the last year](truncated-time-compared-with-the-last-year.md).
+**How it showed.** `date_trunc('year', at) >= TIMESTAMP '-290308-12-25 00:00:00'` failed with "long overflow", and the like with `DATE '-5877641-06-24'` with another error.
+It was met while trying to break the fix for [the last year](truncated-time-compared-with-the-last-year.md). `year(d) <= 5881580` and `year(d) >= -5877641` failed too.
 
-**Cause.** Not traced. The same rule probably truncates the constant, and the start of its year lies before the type's least value.
+**Cause.** Two rules turn the comparison into one with the start or the end of the constant's year, which lies outside the type.
 
-**Fix.** None has been tried.
+**Fix.** `CalendarMends` gives those rules only constants within 50,000 years of now, in place of two cures for single cases. Dates, timestamps of four precisions and timestamps with zones were then compared with constants at both ends of each type, which also found [a wrong answer for times of day](time-of-day-compared-with-the-last-second.md).
 
-**Cost.** None.
+**Cost.** Such a comparison skips no files.

@@ -10,8 +10,8 @@
 
 **Cause.** A rule turns the comparison into one with the end of the constant's year, which lies beyond the type.
 
-**Fix.** The period ends with the type's greatest value. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** With so far a constant the comparison stays as written. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
 
-**Second look.** The last year was run with five precisions, and was right. **The first year still fails:** `date_trunc('year', d) >= DATE '-5877641-06-24'` gives an internal error, and the like with `TIMESTAMP '-290308-12-25 00:00:00'` gives "long overflow". No answer was wrong. That is [a bug of its own](truncated-time-compared-with-the-first-year-fails.md).
+**Second look.** The last year was run with five precisions, and was right. The first year still failed: `date_trunc('year', d) >= DATE '-5877641-06-24'` gave an internal error, and the like with `TIMESTAMP '-290308-12-25 00:00:00'` gave "long overflow". No answer was wrong. That was [a bug of its own](truncated-time-compared-with-the-first-year-fails.md).

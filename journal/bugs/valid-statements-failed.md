@@ -13,3 +13,5 @@
 **Fix.** Each has a cure of its own. The cousins were mended too: `TRY` around a cast of JSON to text and around `<` of arrays, `max_by` of arrays and maps, and the partitions of a write. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** About thirty statements were run beside each case: `starts_with` and `LIKE` with escapes on short texts, casts to `CHAR` in lists and ranges, `TRY` around twenty kinds of failing expression, `max_by` of NULL rows, maps and JSON in groups and windows, and nested casts in `UPDATE` and `MERGE`. All were right.

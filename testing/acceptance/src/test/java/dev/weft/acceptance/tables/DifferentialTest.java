@@ -92,16 +92,14 @@ final class DifferentialTest {
     private static List<String> answer(Sql sql, String statement, boolean writes) {
         List<List<Object>> rows = sql.rows(statement);
         return (writes ? sql.rows("SELECT * FROM " + RandomSql.TABLES.getFirst()) : rows)
-                .stream()
-                        .map(DifferentialTest::text)
-                        .sorted()
-                        .toList();
+                .stream().map(DifferentialTest::text).sorted().toList();
     }
 
     private static String text(Object value) {
         return switch (value) {
             case null -> "NULL";
-            case List<?> elements -> elements.stream().map(DifferentialTest::text).toList().toString();
+            case List<?> elements ->
+                elements.stream().map(DifferentialTest::text).toList().toString();
             case Double number when !Double.isFinite(number) -> number.toString();
             case Number number ->
                 new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();

@@ -91,7 +91,9 @@ final class RandomSql {
         }
 
         String equalTo(Pair other) {
-            return "(%s AND %s)".formatted(compared(type, value, "=", other.value), compared(Type.DOUBLE, number, "=", other.number));
+            return "(%s AND %s)"
+                    .formatted(
+                            compared(type, value, "=", other.value), compared(Type.DOUBLE, number, "=", other.number));
         }
     }
 
@@ -246,7 +248,8 @@ final class RandomSql {
             case DOUBLE -> pick("sum(%s)", "min(%s)", GREATEST_NUMBER);
             case DECIMAL -> pick("sum(%s)", "min(%s)", "max(%s)");
             case VARCHAR, DATE, TIMESTAMP -> pick("min(%s)", "max(%s)");
-            case ARRAY -> chance(2) ? "min(%s)" : "array_agg(%1$s ORDER BY %1$s)".formatted(column(Type.BIGINT, columns));
+            case ARRAY ->
+                chance(2) ? "min(%s)" : "array_agg(%1$s ORDER BY %1$s)".formatted(column(Type.BIGINT, columns));
             case BOOLEAN -> pick("bool_or(%s)", "bool_and(%s)");
         };
         String filter = chance(5) ? " FILTER (WHERE %s)".formatted(expression(Type.BOOLEAN, rows, 1)) : "";
@@ -311,7 +314,8 @@ final class RandomSql {
         if (chance(8)) {
             String alias = "r" + aliases++;
             Relation elements = new Relation(
-                    "UNNEST(%s) %s(c0)".formatted(expression(Type.ARRAY, new Scope(left.columns(), 0), random.nextInt(2)), alias),
+                    "UNNEST(%s) %s(c0)"
+                            .formatted(expression(Type.ARRAY, new Scope(left.columns(), 0), random.nextInt(2)), alias),
                     List.of(new Column(alias + ".c0", Type.BIGINT)));
             return joined(left, pick("JOIN", "LEFT JOIN"), elements, " ON true");
         }
@@ -340,7 +344,13 @@ final class RandomSql {
         }
         String alias = "r" + aliases++;
         String table = chance(12) ? "(VALUES %s)".formatted(listOf(random.nextInt(1, 3), _ -> row())) : pick(TABLES);
-        return new Relation("%s %s(%s)".formatted(table, alias, listOf(COLUMNS.size(), at -> COLUMNS.get(at).name())), named(alias, COLUMNS));
+        return new Relation(
+                "%s %s(%s)"
+                        .formatted(
+                                table,
+                                alias,
+                                listOf(COLUMNS.size(), at -> COLUMNS.get(at).name())),
+                named(alias, COLUMNS));
     }
 
     private Relation derived(String query, List<Type> types) {
@@ -395,8 +405,11 @@ final class RandomSql {
                     () -> {
                         String value = same.get();
                         String other = same.get();
-                        return defined(type, "nullif(%s, %s)".formatted(value, other),
-                                "CASE WHEN %s THEN NULL ELSE %s END".formatted(compared(type, value, "=", other), value));
+                        return defined(
+                                type,
+                                "nullif(%s, %s)".formatted(value, other),
+                                "CASE WHEN %s THEN NULL ELSE %s END"
+                                        .formatted(compared(type, value, "=", other), value));
                     },
                     () -> "CASE WHEN %s THEN %s END".formatted(test.get(), same.get()),
                     () -> "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END"
@@ -411,8 +424,12 @@ final class RandomSql {
                         () -> pick("(%s %% 2)", "abs(%s)", "(- %s)").formatted(same.get()),
                         () -> cast(expression(pick(Type.BOOLEAN, Type.DECIMAL), scope, depth - 1), type),
                         () -> chance(2)
-                                ? pick("(year(%s) - 2023)", "month(%s)", "day(%s)").formatted(time.get())
-                                : pick("{cardinality|len}(%s)", "{element_at|list_extract}(%s, 2)", "{element_at|list_extract}(%s, -1)").formatted(array.get()),
+                                ? pick("(year(%s) - 2023)", "month(%s)", "day(%s)")
+                                        .formatted(time.get())
+                                : pick(
+                                                "{cardinality|len}(%s)",
+                                                "{element_at|list_extract}(%s, 2)", "{element_at|list_extract}(%s, -1)")
+                                        .formatted(array.get()),
                         () -> pick("length(%s)", "TRY_CAST(nullif(%s, '') AS bigint)")
                                 .formatted(column(Type.VARCHAR, scope.columns())));
             case DOUBLE, DECIMAL ->
@@ -425,15 +442,22 @@ final class RandomSql {
                         () -> cast(whole.get(), type));
             case BOOLEAN -> chance(3) ? logic(test) : comparison(scope, depth);
             case DATE, TIMESTAMP ->
-                cast(oneOf(
-                        time,
-                        () -> "date_trunc('%s', %s)".formatted(pick("day", "week", "month", "quarter", "year"), time.get()),
-                        () -> "%s %s INTERVAL '1' %s".formatted(time.get(), pick("+", "-"), pick("DAY", "MONTH", "YEAR"))), type);
+                cast(
+                        oneOf(
+                                time,
+                                () -> "date_trunc('%s', %s)"
+                                        .formatted(pick("day", "week", "month", "quarter", "year"), time.get()),
+                                () -> "%s %s INTERVAL '1' %s"
+                                        .formatted(time.get(), pick("+", "-"), pick("DAY", "MONTH", "YEAR"))),
+                        type);
             case ARRAY ->
                 oneOf(
                         () -> "ARRAY[%s]".formatted(listOf(random.nextInt(1, 3), _ -> whole.get())),
                         () -> "{concat|joined}(%s, %s)".formatted(same.get(), same.get()),
-                        () -> pick("{array_sort|list_sort}(%s)", "{reverse|list_reverse}(%s)", "{slice|list_slice}(%s, 1, 2)").formatted(same.get()),
+                        () -> pick(
+                                        "{array_sort|list_sort}(%s)",
+                                        "{reverse|list_reverse}(%s)", "{slice|list_slice}(%s, 1, 2)")
+                                .formatted(same.get()),
                         () -> withLambda(same.get(), scope));
         };
     }
@@ -444,7 +468,11 @@ final class RandomSql {
         scope.columns().stream().filter(column -> !column.name().contains("(")).forEach(usable::add);
         boolean filters = chance(2);
         return "{|list_}%1$s(%2$s, {%3$s ->|lambda %3$s:} %3$s %4$s %5$s)"
-                .formatted(filters ? "filter" : "transform", array, element, filters ? operator() : "+",
+                .formatted(
+                        filters ? "filter" : "transform",
+                        array,
+                        element,
+                        filters ? operator() : "+",
                         expression(Type.BIGINT, new Scope(usable, 0), random.nextInt(2)));
     }
 
@@ -458,21 +486,35 @@ final class RandomSql {
         Type type = type();
         Supplier<String> value = () -> expression(type, scope, random.nextInt(depth));
         Supplier<String> whole = () -> expression(Type.BIGINT, scope, random.nextInt(depth));
-        Supplier<String> number = () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
+        Supplier<String> number =
+                () -> expression(pick(Type.BIGINT, Type.DOUBLE, Type.DECIMAL), scope, random.nextInt(depth));
         Supplier<String> time = () -> expression(pick(Type.DATE, Type.TIMESTAMP), scope, random.nextInt(depth));
         String not = pick("", "", "NOT ");
         return "("
                 + oneOf(
                         () -> compared(type, value.get(), operator(), value.get()),
-                        () -> compared(Type.DOUBLE, number.get(), operator(), chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
+                        () -> compared(
+                                Type.DOUBLE,
+                                number.get(),
+                                operator(),
+                                chance(2) ? number.get() : constant(pick(Type.DOUBLE, Type.DECIMAL))),
                         () -> oneOf(
-                                () -> compared(Type.DATE, time.get(), operator(), chance(3) ? time.get() : constant(pick(Type.DATE, Type.TIMESTAMP))),
+                                () -> compared(
+                                        Type.DATE,
+                                        time.get(),
+                                        operator(),
+                                        chance(3) ? time.get() : constant(pick(Type.DATE, Type.TIMESTAMP))),
                                 () -> "year(%s) %s %s".formatted(time.get(), operator(), pick(1969, 1970, 2023, 2024))),
                         () -> "%s IS %sNULL".formatted(value.get(), not),
                         () -> "%s IS %sDISTINCT FROM %s".formatted(value.get(), not, value.get()),
                         () -> between(type, value.get(), not, value.get(), value.get()),
-                        () -> inList(type, value.get(), not,
-                                Stream.generate(() -> chance(6) ? value.get() : constant(type)).limit(random.nextInt(1, 5)).toList()),
+                        () -> inList(
+                                type,
+                                value.get(),
+                                not,
+                                Stream.generate(() -> chance(6) ? value.get() : constant(type))
+                                        .limit(random.nextInt(1, 5))
+                                        .toList()),
                         () -> "%s %sLIKE '%s'"
                                 .formatted(
                                         expression(Type.VARCHAR, scope, depth - 1),
@@ -482,7 +524,9 @@ final class RandomSql {
                             Pair left = new Pair(type, value.get(), number.get());
                             Pair one = new Pair(type, constant(type), constant(Type.BIGINT));
                             Pair other = new Pair(type, value.get(), whole.get());
-                            return "{%s IN (%s, %s)|%s OR %s}".formatted(left.row(), one.row(), other.row(), left.equalTo(one), left.equalTo(other));
+                            return "{%s IN (%s, %s)|%s OR %s}"
+                                    .formatted(
+                                            left.row(), one.row(), other.row(), left.equalTo(one), left.equalTo(other));
                         },
                         () -> {
                             Pair left = new Pair(type, value.get(), number.get());
@@ -493,12 +537,16 @@ final class RandomSql {
     }
 
     private static String between(Type type, String value, String not, String low, String high) {
-        return defined(type, "%s %sBETWEEN %s AND %s".formatted(value, not, low, high),
+        return defined(
+                type,
+                "%s %sBETWEEN %s AND %s".formatted(value, not, low, high),
                 "%s(%s AND %s)".formatted(not, compared(type, value, ">=", low), compared(type, value, "<=", high)));
     }
 
     private static String inList(Type type, String value, String not, List<String> items) {
-        return defined(type, "%s %sIN (%s)".formatted(value, not, String.join(", ", items)),
+        return defined(
+                type,
+                "%s %sIN (%s)".formatted(value, not, String.join(", ", items)),
                 items.stream().map(item -> compared(type, value, "=", item)).collect(joining(" OR ", not + "(", ")")));
     }
 
@@ -514,14 +562,25 @@ final class RandomSql {
         return "("
                 + oneOf(
                         () -> "%sEXISTS (%s)".formatted(not, query),
-                        () -> defined(type, "%s %sIN (%s)".formatted(value, not, query), not + any(compared(type, value, "=", "c0"), query)),
+                        () -> defined(
+                                type,
+                                "%s %sIN (%s)".formatted(value, not, query),
+                                not + any(compared(type, value, "=", "c0"), query)),
                         () -> chance(2)
                                 ? defined(type, "%s %s ANY (%s)".formatted(value, operator, query), any(test, query))
-                                : defined(type, "%s %s ALL (%s)".formatted(value, operator, query), "NOT " + any("NOT " + test, query)),
+                                : defined(
+                                        type,
+                                        "%s %s ALL (%s)".formatted(value, operator, query),
+                                        "NOT " + any("NOT " + test, query)),
                         () -> {
                             Pair left = new Pair(type, value, column(Type.BIGINT, scope.columns()));
                             String pairs = select(List.of(type, Type.BIGINT), outer, 0);
-                            return "%s({%s IN (%s)|%s})".formatted(not, left.row(), pairs, any(left.equalTo(new Pair(type, "c0", "c1")), pairs));
+                            return "%s({%s IN (%s)|%s})"
+                                    .formatted(
+                                            not,
+                                            left.row(),
+                                            pairs,
+                                            any(left.equalTo(new Pair(type, "c0", "c1")), pairs));
                         })
                 + ")";
     }

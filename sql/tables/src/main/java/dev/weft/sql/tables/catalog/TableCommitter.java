@@ -173,7 +173,8 @@ public final class TableCommitter {
      */
     private static Runnable awaitTurn(Lock turn, Deadline deadline) {
         try {
-            AtomicBoolean held = new AtomicBoolean(turn.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS));
+            AtomicBoolean held =
+                    new AtomicBoolean(turn.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS));
             return () -> {
                 if (held.getAndSet(false)) {
                     turn.unlock();

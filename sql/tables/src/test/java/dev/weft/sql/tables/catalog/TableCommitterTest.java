@@ -99,7 +99,8 @@ final class TableCommitterTest {
 
     @Test
     void aCommitThatWaitsForItsClientLetsOthersHaveTheTable() {
-        WriteOutcomes outcomes = new WriteOutcomes(node.catalog(), new AttachedCommits(node.catalog(), node.self().id()), () -> 0);
+        WriteOutcomes outcomes = new WriteOutcomes(
+                node.catalog(), new AttachedCommits(node.catalog(), node.self().id()), () -> 0);
         ConnectorSession session = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> "silent");
         Runnable duringTheWait = () -> {
             // Without its turn, this insert would go ahead only after thirty seconds.

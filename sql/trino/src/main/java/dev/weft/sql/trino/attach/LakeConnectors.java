@@ -214,7 +214,9 @@ public final class LakeConnectors implements Plugin {
 
         @Override
         public Set<Procedure> getProcedures() {
-            return base.getProcedures().stream().map(outcomes::witnessingAttached).collect(Collectors.toSet());
+            return base.getProcedures().stream()
+                    .map(outcomes::witnessingAttached)
+                    .collect(Collectors.toSet());
         }
 
         private static boolean replaces(Method method, Object[] arguments) {

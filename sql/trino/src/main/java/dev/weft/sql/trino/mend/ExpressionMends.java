@@ -3,7 +3,6 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
-import com.google.common.math.LongMath;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
@@ -14,7 +13,6 @@ import io.trino.spi.expression.Variable;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
-import io.trino.spi.type.DateType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
@@ -51,7 +49,6 @@ import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.optimizations.SymbolMapper;
 import java.lang.invoke.MethodHandle;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -181,30 +178,6 @@ public final class ExpressionMends {
         return IrExpressions.isConstantNull(match.operand()) ? Optional.empty() : original.invoke(match);
     }
 
-    /** The rule turns a year into a range of days or timestamps, and fails for a year that has none. */
-    @Mend("sql/planner/iterative/rule/UnwrapYearInComparison$Visitor.tryUnwrapYear")
-    public static Object keepYearOutOfRange(
-            MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
-            throws Throwable {
-        try {
-            return original.invoke(visitor, operator, left, right);
-        } catch (ArithmeticException | DateTimeException _) {
-            return Optional.empty();
-        }
-    }
-
-    /** The last year that a type can hold ends early, and so may its last month, day or hour. The sum would overflow. */
-    @Mend("sql/planner/iterative/rule/UnwrapDateTruncInComparison$Visitor.calculateRangeEndInclusive")
-    public static Object endOfPeriod(MethodHandle original, Object visitor, Object start, Type type, Object unit)
-            throws Throwable {
-        Object end = original.invoke(visitor, start, type, unit);
-        if (type instanceof TimestampType timestamp && end instanceof Long micros && micros < (long) start) {
-            long step = LongMath.pow(10, TimestampType.MAX_SHORT_PRECISION - timestamp.getPrecision());
-            return Long.MAX_VALUE / step * step;
-        }
-        return type instanceof DateType ? (Object) Math.min((long) end, Integer.MAX_VALUE) : end;
-    }
-
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */
     @Mend("sql/ir/IrExpressions.mayFail")
     public static boolean mayFail(MethodHandle original, PlannerContext planner, Expression expression)
@@ -229,7 +202,7 @@ public final class ExpressionMends {
         return Optional.empty();
     }
 
-    /** A cast that loses something must not be moved from a column to the constant that it is compared with. */
+    /** A cast that loses something must not be moved from a column to the constant that it is compared with, nor may the constant overflow. */
     @Mend("sql/planner/iterative/rule/UnwrapCastInComparison$Visitor.hasInjectiveImplicitCoercion")
     public static boolean castLosesNothing(MethodHandle original, Object rule, Type from, Type to, Object constant)
             throws Throwable {
@@ -237,7 +210,10 @@ public final class ExpressionMends {
                 && to instanceof TimestampWithTimeZoneType zoned
                 && zoned.getPrecision() < plain.getPrecision();
         boolean trims = from instanceof VarcharType && to instanceof CharType;
-        return !rounds && !trims && (boolean) original.invoke(rule, from, to, constant);
+        return !rounds
+                && !trims
+                && !CalendarMends.isNearAnEnd(to, constant)
+                && (boolean) original.invoke(rule, from, to, constant);
     }
 
     /** Around a change of the clocks, local times are not in the order of their instants. */

@@ -2,17 +2,12 @@ package dev.weft.sql.trino.plan;
 
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
+import dev.weft.sql.trino.mend.Equality;
 import io.trino.metadata.Metadata;
 import io.trino.metadata.ResolvedFunction;
-import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.DoubleType;
-import io.trino.spi.type.MapType;
 import io.trino.spi.type.RealType;
-import io.trino.spi.type.RowType;
-import io.trino.spi.type.TimeWithTimeZoneType;
-import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
-import io.trino.spi.type.VariantType;
 import io.trino.sql.analyzer.TypeDescriptorProvider;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Constant;
@@ -30,13 +25,7 @@ import java.util.List;
  */
 record Twins(Metadata metadata) {
     static boolean occurIn(Type type) {
-        return switch (type) {
-            case DoubleType _, RealType _, TimestampWithTimeZoneType _, TimeWithTimeZoneType _ -> true;
-            case MapType _, VariantType _ -> true;
-            case ArrayType array -> occurIn(array.getElementType());
-            case RowType row -> row.getFields().stream().anyMatch(field -> occurIn(field.getType()));
-            default -> false;
-        };
+        return Equality.hasTwins(type);
     }
 
     /** A sort key that differs between twins. It says nothing about the order of unequal values. */

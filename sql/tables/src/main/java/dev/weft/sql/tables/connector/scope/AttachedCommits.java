@@ -92,7 +92,9 @@ public final class AttachedCommits {
         Transaction.Builder change = Transaction.on(snapshot);
         for (Entry entry : snapshot.scan(PREFIX)) {
             String owner = entry.as(Commit.class).gateway();
-            if (owner.equals(gateway) ? !underWay.contains(entry.key()) : Member.in(snapshot, owner).isEmpty()) {
+            if (owner.equals(gateway)
+                    ? !underWay.contains(entry.key())
+                    : Member.in(snapshot, owner).isEmpty()) {
                 change.delete(entry.key());
             }
         }

@@ -93,7 +93,8 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
                         null);
             }
             LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
-            awaited.keySet().retainAll(AttachedCommits.of(catalog.snapshot(), user).keySet());
+            awaited.keySet()
+                    .retainAll(AttachedCommits.of(catalog.snapshot(), user).keySet());
         }
     }
 }

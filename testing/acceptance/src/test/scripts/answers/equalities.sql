@@ -1,0 +1,50 @@
+-- A condition is not dropped because another makes its two sides the same.
+CREATE TABLE pairs AS SELECT * FROM (VALUES (CAST(NULL AS bigint), BIGINT '1'), (2, 0), (3, 5)) x(a, b);
+> changed: 3
+SELECT l.a AS found, r.b FROM (VALUES BIGINT '0', 1) l(a) RIGHT JOIN pairs r ON l.a = r.b AND (r.a, r.b) = (r.a, l.a) ORDER BY 2;
+> found | b
+> 0 | 0
+> NULL | 1
+> NULL | 5
+SELECT l.a AS found, r.b FROM (VALUES BIGINT '0', 1) l(a) RIGHT JOIN pairs r ON l.a = r.b AND r.a + r.b = r.a + l.a ORDER BY 2;
+> found | b
+> 0 | 0
+> NULL | 1
+> NULL | 5
+
+-- Values that are equal but not alike do not stand in for each other.
+CREATE TABLE london AS SELECT TIMESTAMP '2026-01-01 10:00:00 Europe/London' AS t, 0e0 AS d;
+> changed: 1
+CREATE TABLE tokyo AS SELECT TIMESTAMP '2026-01-01 19:00:00 Asia/Tokyo' AS t, -0e0 AS d;
+> changed: 1
+SELECT hour(l.t) AS here, hour(r.t) AS there, 1 / l.d > 0 AS plus, 1 / r.d < 0 AS minus FROM london l JOIN tokyo r ON l.t = r.t AND l.d = r.d;
+> here | there | plus | minus
+> 10 | 19 | true | true
+SELECT count(*) AS n FROM london l, tokyo r WHERE l.t = r.t AND hour(r.t) > 10;
+> n
+> 1
+SELECT count(*) AS n FROM london l JOIN tokyo r ON l.d = r.d WHERE 1 / l.d > 0;
+> n
+> 1
+SELECT count(r.t) AS n FROM london l LEFT JOIN tokyo r ON l.t = r.t WHERE hour(l.t) < 12;
+> n
+> 1
+SELECT count(*) AS n FROM london WHERE hour(t) < 12 AND t IN (SELECT t FROM tokyo);
+> n
+> 1
+SELECT count(*) AS n FROM london l WHERE hour(t) < 12 AND NOT EXISTS (SELECT 1 FROM tokyo r WHERE r.t = l.t);
+> n
+> 0
+
+-- A filter that tells them apart takes no rows out of their group.
+CREATE TABLE cities AS SELECT * FROM london UNION ALL SELECT * FROM tokyo;
+> changed: 2
+SELECT n FROM (SELECT t, count(*) OVER (PARTITION BY t) AS n FROM cities) WHERE hour(t) = 10;
+> n
+> 2
+SELECT count(*) AS n FROM (SELECT t, rank() OVER (PARTITION BY t ORDER BY hour(t)) AS place FROM cities) WHERE place = 1 AND hour(t) = 19;
+> n
+> 0
+SELECT count(*) AS split FROM (SELECT t, count(*) AS n FROM cities GROUP BY t) WHERE hour(t) = 10 AND n < 2;
+> split
+> 0
