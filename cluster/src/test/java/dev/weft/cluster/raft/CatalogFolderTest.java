@@ -1,5 +1,8 @@
 package dev.weft.cluster.raft;
 
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
+import java.time.Duration;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,10 +41,7 @@ final class CatalogFolderTest {
                     var catalog = new RaftCatalog(
                             original.resolve("raft"), SELF, List.of(SELF), () -> "", rpc, Runnable::run)) {
                 for (int change = 0; change < (start == 0 ? 70 : 5); change++) {
-                    await(
-                            "a commit",
-                            () -> succeeds(() -> catalog.update(snapshot ->
-                                    Transaction.on(snapshot).put("key", 1).build())));
+                    commit(catalog, 1);
                 }
             }
         }
@@ -114,6 +114,31 @@ final class CatalogFolderTest {
         assertThat(fileKey(image)).isNotEqualTo(imageKey);
     }
 
+    /** The usual file systems hide the fault, so the test watches for the call. */
+    @Test
+    void theNameOfANewSegmentIsSyncedBeforeAChangeInItIsConfirmed() throws IOException {
+        var folder = new CatalogFolder(copies.resolve("raft"));
+        try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
+                var catalog = new RaftCatalog(folder.root(), SELF, List.of(SELF), () -> "", rpc, Runnable::run);
+                var recording = new Recording()) {
+            commit(catalog, "");
+            Path first = folder.segments().getLast().path();
+            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.start();
+            // A segment gets another name when it is full.
+            while (Files.exists(first)) {
+                commit(catalog, "x".repeat(100_000));
+            }
+            commit(catalog, "");
+            recording.stop();
+
+            recording.dump(copies.resolve("syncs.jfr"));
+            assertThat(RecordingFile.readAllEvents(copies.resolve("syncs.jfr")))
+                    .extracting(sync -> sync.getString("path"))
+                    .contains(first.getParent().toString());
+        }
+    }
+
     @Test
     void aSegmentThatIsThereUnderTwoNamesIsKept() throws IOException {
         CatalogFolder folder = copy("copy");
@@ -124,6 +149,13 @@ final class CatalogFolderTest {
         prepare(folder, false);
 
         assertThat(folder.survey().last()).isEqualTo(last);
+    }
+
+    private static void commit(RaftCatalog catalog, Object value) {
+        await(
+                "a commit",
+                () -> succeeds(() -> catalog.update(
+                        snapshot -> Transaction.on(snapshot).put("key", value).build())));
     }
 
     private static void prepare(CatalogFolder folder, boolean newLineage) throws IOException {
