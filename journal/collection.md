@@ -101,9 +101,22 @@ that are all mislaid while clients write. After the faults it also checks that e
 | Fix removed | Schedules that fail, of 60 |
 |---|---|
 | Keeping new files from depending on stand-ins | 39 |
-| Writing to a draining machine that is one of two | 27 |
-| Moving a group that lies in one rack | 6 |
-| Giving up a holder whose disk takes no copies | 2 |
+| Writing to a draining machine that is one of two | 25 |
+| Giving up a holder whose disk takes no copies | 9 |
+| Moving a group that lies in one rack | 8 |
 
 A first run of 10,000 new schedules found two more bugs, which `RegroupingTest` now has a line for. A move between racks could
 take away a file's one copy that was not on a stand-in, and a spare holder waited for ever beside a dead disk.
+
+## What is kept although no table names it
+
+A file that nothing needs is to be deleted within seconds. Three kinds are kept for longer, because something may yet need them, and deleting a needed file cannot be undone.
+
+| Kept | Needed by | Until | Could it be less? |
+|---|---|---|---|
+| Files from before a gateway went down | That gateway's catalog, [if a recovery goes on from it](bugs/recover-found-its-files-collected.md) | It is back, replaced or drained | The files that an operator would drop for room are the very ones that its catalog names. Letting a full disk delete them would bring the bug back |
+| Files from before a lost manifest | That manifest, if its disk returns | What names it is dropped or has expired | Nobody knows what it lists |
+| Small files from before a gap in a history | [The lost manifest that fills the gap](bugs/gap-in-a-history-outlasts-the-return-of-its-disks.md) | The manifest is back, or the model is dropped | Only by a list of them in the catalog |
+
+The first is a real loss against earlier releases, where deletion went on in full a minute after a gateway fell silent. On a full disk, a drop now frees nothing until that gateway has been dealt with, and `weft status` says so.
+None of the three keeps a file that is written afterwards, except that each new leader also keeps those that exist when it begins.

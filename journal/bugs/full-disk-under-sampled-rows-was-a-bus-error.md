@@ -10,7 +10,7 @@
 
 **Cause.** A large segment was mapped over a hole in its file.
 
-**Fix.** Mapped memory comes from `TemporaryFile`, which writes it first and keeps to the reserve, so the job waits and names the disk. A copy whose read failed counts again once it reads well. The first test is of the new class, and was not seen to fail without the fix.
+**Fix.** Mapped memory comes from `TemporaryFile`, which writes it first and keeps to the reserve, so the job waits and names the disk. A copy whose read failed counts again once it reads well. The first test fails if the memory is mapped over a hole again, and the second if a read error counts as a missing copy.
 
 **Cost.** A segment of over 48 MB is written with zeros before it is filled. That was not measured.
 

@@ -13,9 +13,10 @@ Listing it would have stopped the collection of every older file for as long as 
 
 **Fix.** A manifest may now want only an `Excerpt` of a child, which describes the wanted files by their sizes. A history asks for files of whole losses, 20 bytes each, with no more losses than the version had iterations, and for manifests, which fill earlier gaps.
 While the child is lost, the collector spares older files of that description and no others. Once it is back, the collector keeps those that it lists, and not the version's weights.
-A backup leaves the gap out and says so while the manifest is lost, and takes the manifest and its losses, without weights, once it is back. The first test goes through all of that, and restores the backup. A gap within a gap was only read, and so was a backup whose predecessor has the last copy of the manifest.
+A backup leaves the gap out and says so while the manifest is lost, and takes the manifest and its losses, without weights, once it is back. An earlier backup that has the last copy keeps it. The first test goes through all of that, and restores the backup. A gap within a gap was only read.
+With the manifest unlisted again, the first test fails at its check of the backup. The third fails if the collector spares nothing for the excerpt, and both of the store's if it keeps the whole.
 
 Recording the segments in each version's catalog entry would have been exact, but would not help the versions of older releases, and would lengthen every commit.
 
-**Cost.** While the manifest is lost, `weft status` counts it, as it does any lost stretch of a history, now until the model is dropped. For that long, older manifests and about one in twenty of the older small files are not collected, a drain of a node that shares the file waits,
+**Cost.** While the manifest is lost, `weft status` counts it, as it does any lost stretch of a history, now until the model is dropped. For that long, older manifests and about one in twenty of the older small files are not collected ("older" moves up to the model's kept versions with each new leader), a drain of a node that shares the file waits,
 and new files [avoid depending on nodes that replaced a disk](writes-on-nodes-without-their-disks-were-lost.md). A manifest with an excerpt has a layout of its own, and its JSON in a backup gains the field `excerpts`. All other manifests are as they were.

@@ -4,13 +4,14 @@
 - **Class:** LOSS
 - **State:** fixed
 - **Reproduction:** none
-- **Test:** none that fails without the fix, since ext4 and XFS hide the fault
+- **Test:** `CatalogFolderTest.theNameOfANewSegmentIsSyncedBeforeAChangeInItIsConfirmed`
 
 **How it showed.** It was found by reading, and has never been seen.
 
 **Cause.** Ratis syncs its files but not their directory, so on some file systems a power loss can take a new segment with confirmed entries.
 
 **Fix.** Before each sync of the log, the directory is synced if the segments' names have changed. It is also synced before a vote is given or asked for, and after an image has been received.
+Since ext4 and XFS hide the fault, the test watches for the sync itself, and fails without it. No test watches the syncs around a vote.
 
 **Cost.** One listing of a small directory for each sync of the log, and one more sync for each segment and vote.
 

@@ -10,7 +10,7 @@
 
 **Cause.** Trino looks at the disk only when it begins a spill file, and knows nothing of the reserve.
 
-**Fix.** `BoundedSpills` asks `DiskReserve` as each page is spilled, and fails the query. In the reproduction 466 MB stayed free, and the job kept its attempt. The test is of the new class, and was not seen to fail without the fix.
+**Fix.** `BoundedSpills` asks `DiskReserve` as each page is spilled, and fails the query. In the reproduction 466 MB stayed free, and the job kept its attempt. The test fails if the spills bypass the reserve. Only the reproduction shows that the engine uses this class.
 
 **Cost.** A node's queries together may spill about four fifths of what is free above 320 MB.
 

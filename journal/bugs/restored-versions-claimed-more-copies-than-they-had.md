@@ -10,7 +10,7 @@
 
 **Cause.** The single copy was that of [the waiting drain](waiting-drain-left-new-files-one-copy.md). The number was copied unread.
 
-**Fix.** In a cluster of several machines a restore now gets two copies or fails. Each version records no more copies than the restore's worst file got, which is 1 on a single machine. A restore with versions also hears from a majority of all members first; no test shows that. Without the fix the test fails at an earlier line, so its check of `min_copies` was not seen to fail.
+**Fix.** In a cluster of several machines a restore now gets two copies or fails. Each version records no more copies than the restore's worst file got, which is 1 on a single machine. A restore with versions also hears from a majority of all members first; no test shows that. With the number copied unread again, the first test fails: it finds 3 and 2 on a single machine.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Cause.** Five classes each opened their own scratch file, and none looked at the disk.
 
-**Fix.** Sampled rows, held-out rows, segments, vectors and the executor's spills all use `TemporaryFile`, which asks `DiskReserve` before it grows. Scratch stops above the reserve, by 64 MB and a quarter of its own size, so the node goes on taking files. The job stalls and names the full disk. The tests are of the new class and of its use, so they were not seen to fail without the fix.
+**Fix.** Sampled rows, held-out rows, segments, vectors and the executor's spills all use `TemporaryFile`, which asks `DiskReserve` before it grows. Scratch stops above the reserve, by 64 MB and a quarter of its own size, so the node goes on taking files. The job stalls and names the full disk. The first test fails if the file does not ask the reserve, and the second if a class opens a scratch file of its own as those five did.
 
 **Cost.** A job needs over 320 MB free on a node to write any scratch file there.
 

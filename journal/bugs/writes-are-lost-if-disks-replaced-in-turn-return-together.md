@@ -19,6 +19,8 @@ The same can happen when over two thirds of the nodes lack their disks at once, 
 
 **Fix.** What can be promised is that the operator is told, and that nothing is given up. The error of a read, `weft status` and the leader's log now name each folder that had the file, by its node's id and its machine, and the status exits with 1.
 The group keeps its former holders for as long as anything needs its files. Once any one of those folders is back, in its old place or as a further node, every file can be read and is copied again.
-The test shows that for either folder in either way, after longer than an empty group would be kept. Before the fix it failed only for want of the names. It [awaits review](../testing.md#changes-to-fault-tests), since it replaces the stronger one.
+The test shows that for either folder in either way, after longer than an empty group would be kept. It was also done by hand with real processes, two workers and a dedicated gateway. Before the fix the test failed only for want of the names. It [awaits review](../testing.md#changes-to-fault-tests), since it replaces the stronger one.
+
+All this needs a catalog that remembers the writes. If most of the gateways are among those nodes, their catalogs go back in time too, which is [a limit of the catalog](../../docs/limits.md).
 
 **Cost.** None. The writes are gone if the operator erases all those folders, as they are when any file's holders all lose their disks at once.
