@@ -11,7 +11,7 @@
 **Cause.** [The gap](restore-past-a-lost-version-shortened-the-history.md) named the lost manifest without listing it, so it was collected once its own version had expired, with the files of losses under it.
 Listing it would have stopped the collection of every older file for as long as the model lives, since nobody knows what a lost manifest lists.
 
-**Fix.** A manifest may now want only an `Excerpt` of a child, which describes the wanted files by their sizes. A history asks for files of whole losses, 20 bytes each, with no more losses than the version had iterations, and for manifests, which fill earlier gaps.
+**Fix.** A manifest may now want only a `ManifestExcerpt` of a child, which describes the wanted files by their sizes. A history asks for files of whole losses, 20 bytes each, with no more losses than the version had iterations, and for manifests, which fill earlier gaps.
 While the child is lost, the collector spares older files of that description and no others. Once it is back, the collector keeps those that it lists, and not the version's weights.
 A backup leaves the gap out and says so while the manifest is lost, and takes the manifest and its losses, without weights, once it is back. An earlier backup that has the last copy keeps it. The first test goes through all of that, and restores the backup. A gap within a gap was only read.
 With the manifest unlisted again, the first test fails at its check of the backup. The third fails if the collector spares nothing for the excerpt, and both of the store's if it keeps the whole.

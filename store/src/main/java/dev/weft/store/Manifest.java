@@ -15,7 +15,7 @@ import java.util.Map;
 public record Manifest(
         List<FileRef> children,
         byte[] payload,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Excerpt> excerpts) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ManifestExcerpt> excerpts) {
     public Manifest {
         children = List.copyOf(children);
         excerpts = excerpts == null ? Map.of() : Map.copyOf(excerpts);

@@ -1,8 +1,8 @@
 package dev.weft.store.maintenance;
 
 import dev.weft.cluster.catalog.Lineage;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
+import dev.weft.store.ManifestExcerpt;
 import java.util.Set;
 
 /**
@@ -18,7 +18,7 @@ import java.util.Set;
 record CollectionHorizon(
         long revision, Set<Long> openLeases, long uncertainUpTo, Set<UnreadExcerpt> unreadExcerpts, long keptUpTo) {
     /** What is wanted from under a manifest that could not be read, and a bound on the leases of what that lists. */
-    record UnreadExcerpt(Excerpt excerpt, long upTo) {
+    record UnreadExcerpt(ManifestExcerpt excerpt, long upTo) {
         boolean mayInclude(FileRef file) {
             return file.id().lease() <= upTo && excerpt.includes(file);
         }

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
+import dev.weft.store.ManifestExcerpt;
 import dev.weft.store.maintenance.CollectionHorizon.UnreadExcerpt;
 import io.airlift.log.Logger;
 import java.util.ArrayDeque;
@@ -39,7 +39,7 @@ final class Reachability {
     record Change(Set<FileRef> added, Set<FileRef> removed) {}
 
     /** A reference to a file, and to everything under it unless there is an excerpt. */
-    private record Link(FileRef file, Optional<Excerpt> excerpt) {
+    private record Link(FileRef file, Optional<ManifestExcerpt> excerpt) {
         Link(FileRef file) {
             this(file, Optional.empty());
         }

@@ -3,9 +3,9 @@ package dev.weft.store.node;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.UnknownFormat;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.store.ManifestExcerpt;
 import dev.weft.store.Store;
 import dev.weft.store.transfer.FileRefs;
 import java.nio.ByteBuffer;
@@ -41,7 +41,7 @@ final class ManifestCache {
     }
 
     static ByteBuffer encode(Manifest manifest) {
-        Map<Integer, Excerpt> excerpts = new TreeMap<>(manifest.excerpts());
+        Map<Integer, ManifestExcerpt> excerpts = new TreeMap<>(manifest.excerpts());
         int excerptBytes = excerpts.isEmpty() ? 0 : Integer.BYTES + EXCERPT_BYTES * excerpts.size();
         var bytes = ByteBuffer.allocate(
                 Integer.BYTES + FileRefs.sizeOf(manifest.children()) + excerptBytes + manifest.payload().length);
@@ -74,9 +74,9 @@ final class ManifestCache {
         int version = bytes.getInt();
         UnknownFormat.check("Manifest " + file, version, version == EXCERPTS_VERSION ? EXCERPTS_VERSION : VERSION);
         List<FileRef> children = FileRefs.read(bytes);
-        Map<Integer, Excerpt> excerpts = new HashMap<>();
+        Map<Integer, ManifestExcerpt> excerpts = new HashMap<>();
         for (int left = version == EXCERPTS_VERSION ? bytes.getInt() : 0; left > 0; left--) {
-            excerpts.put(bytes.getInt(), new Excerpt(bytes.getInt(), bytes.getLong()));
+            excerpts.put(bytes.getInt(), new ManifestExcerpt(bytes.getInt(), bytes.getLong()));
         }
         byte[] payload = new byte[bytes.remaining()];
         bytes.get(payload);

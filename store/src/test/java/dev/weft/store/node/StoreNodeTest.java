@@ -13,12 +13,12 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.store.CopyPlacement;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
+import dev.weft.store.ManifestExcerpt;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.StoreException;
@@ -698,7 +698,7 @@ final class StoreNodeTest {
         Path aside = Files.move(copy(0, mislaid), directory.resolve("aside"));
         Files.delete(copy(1, mislaid));
         try (OpenLease open = store(0).openLease("test")) {
-            var successor = new Manifest(List.of(mislaid), new byte[0], Map.of(0, new Excerpt(20, 10)));
+            var successor = new Manifest(List.of(mislaid), new byte[0], Map.of(0, new ManifestExcerpt(20, 10)));
             publish(
                     open.lease(),
                     "t",
@@ -730,7 +730,7 @@ final class StoreNodeTest {
             FileRef wanted = write(open.lease(), 200);
             FileRef unwanted = write(open.lease(), 220);
             FileRef whole = manifest(open.lease(), List.of(wanted, unwanted));
-            var excerpt = new Manifest(List.of(whole), new byte[0], Map.of(0, new Excerpt(20, 10)));
+            var excerpt = new Manifest(List.of(whole), new byte[0], Map.of(0, new ManifestExcerpt(20, 10)));
             FileRef part = store(0).writeManifest(open.lease(), CopyPlacement.table(), excerpt)
                     .ref();
             cluster.catalog()

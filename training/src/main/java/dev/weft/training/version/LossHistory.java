@@ -3,9 +3,9 @@ package dev.weft.training.version;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weft.store.CopyPlacement;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.ManifestExcerpt;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.training.model.ModelException;
@@ -93,10 +93,10 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
      * For each manifest among the {@link #files}, which of its own files the history needs. Those are files of losses, of
      * which none has more than one for each iteration up to the manifest's version.
      */
-    Map<FileRef, Excerpt> excerpts() {
+    Map<FileRef, ManifestExcerpt> excerpts() {
         return segments.stream()
                 .filter(segment -> !segment.lost() && segment.file().manifest())
-                .collect(toMap(Segment::file, segment -> new Excerpt(LOSS_BYTES, segment.lastIteration())));
+                .collect(toMap(Segment::file, segment -> new ManifestExcerpt(LOSS_BYTES, segment.lastIteration())));
     }
 
     /** The same history, which no longer depends on some files. It is for another cluster, where they cannot come back. */

@@ -7,9 +7,9 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
-import dev.weft.store.Excerpt;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.store.ManifestExcerpt;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -68,7 +68,7 @@ public record VersionManifest(
     public Manifest toManifest() {
         List<FileRef> children =
                 Stream.concat(stateFiles().stream(), history.files().stream()).toList();
-        Map<Integer, Excerpt> excerpts = new HashMap<>();
+        Map<Integer, ManifestExcerpt> excerpts = new HashMap<>();
         history.excerpts().forEach((manifest, excerpt) -> excerpts.put(children.indexOf(manifest), excerpt));
         return new Manifest(children, Json.pack(this), excerpts);
     }

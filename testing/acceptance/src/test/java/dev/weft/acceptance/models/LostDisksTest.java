@@ -160,7 +160,8 @@ final class LostDisksTest {
      * 200 are in a file that stays on the disks, and 10 in its manifest.
      */
     @Test
-    void aRestorePastALostVersionNamesTheGapInTheHistory(@TempDir Path earlier, @TempDir Path backup) throws IOException {
+    void aRestorePastALostVersionNamesTheGapInTheHistory(@TempDir Path earlier, @TempDir Path backup)
+            throws IOException {
         try (LocalCluster pair = LocalCluster.of(2).threads(1).start()) {
             Map<Path, byte[]> mislaid = new HashMap<>();
             List<Path> before;
@@ -217,7 +218,8 @@ final class LostDisksTest {
                         () -> !ofTheTable.stream().allMatch(Files::exists));
                 assertThat(pair.weft("backup", backup.toString()).orThrow().err())
                         .contains("leaves out the losses of iterations 6 to 210");
-                assertThat(pair.weft("backup", earlier.toString()).orThrow().err()).doesNotContain("leaves out");
+                assertThat(pair.weft("backup", earlier.toString()).orThrow().err())
+                        .doesNotContain("leaves out");
                 assertThat(earlier.resolve("files")).isDirectoryContaining(file -> isSegmentOf(200, file));
 
                 putBack(mislaid);

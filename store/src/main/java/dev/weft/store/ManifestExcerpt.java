@@ -7,8 +7,8 @@ package dev.weft.store;
  * @param recordBytes a wanted file holds a whole number of records of this size, or is a manifest in turn
  * @param recordsMax how many records it holds at most
  */
-public record Excerpt(int recordBytes, long recordsMax) {
-    public Excerpt {
+public record ManifestExcerpt(int recordBytes, long recordsMax) {
+    public ManifestExcerpt {
         if (recordBytes < 1) {
             throw new IllegalArgumentException("A record cannot have " + recordBytes + " bytes");
         }
