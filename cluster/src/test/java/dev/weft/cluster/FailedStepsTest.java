@@ -118,8 +118,13 @@ final class FailedStepsTest {
         }
 
         private void fillSegmentsAndImages() {
-            confirm(12, 500_000);
-            confirm(140, 10);
+            await("the start of each running gateway's log to be dropped", () -> {
+                confirm(10, 70_000);
+                return IntStream.of(all)
+                        .limit(2)
+                        .mapToObj(gateway -> CatalogFiles.of(cluster, gateway))
+                        .allMatch(files -> !files.images().isEmpty() && files.named("log_[1-5]?\\d-.*").isEmpty());
+            });
         }
 
         private void overwriteAnEntryThatWasNotCommitted() {

@@ -59,6 +59,16 @@ final class GatewayFailureTest {
         cluster.close();
     }
 
+    /** A worker's list may be from before the leader took another gateway's place. */
+    @Test
+    void aWorkerThatKnowsOnlyAFollowerStartsAgain() {
+        cluster.nameGateways(second);
+        cluster.start(3);
+        cluster.stop(3);
+        cluster.start(3);
+        assertThat(cluster.get(3, "key")).contains("old");
+    }
+
     @Test
     void aLeaderThatIsCutOffStopsAnsweringAtOnce() {
         assertThat(cluster.get(leader, "key")).contains("old");

@@ -134,6 +134,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 SUBMIT,
                 in -> RpcMessage.of(reign().submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
+        rpc.handle(Witness.TESTIFY, this::hear);
         rpc.handle(ADMIT, this::admit);
         rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));
         rpc.handle(RECOVER, _ -> supervisor.recover(Timeline.doubtIn(latest())));
@@ -357,16 +358,19 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
     }
 
-    /** Has this gateway, whenever it leads, weigh what each {@link Witness} has seen. */
+    /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
     public void hearWitnesses(Rpc workers) {
-        workers.handle(Witness.TESTIFY, this::hear);
+        workers.handle(Witness.TESTIFY, testimony -> {
+            Address leader = requireLeader();
+            return leader.equals(self)
+                    ? hear(testimony)
+                    : rpc.call(Peer.at(leader), Witness.TESTIFY, testimony, LEADER_TIMEOUT);
+        });
     }
 
-    /** Returns what the worker is to remember from now on, which includes all that it had seen. */
+    /** On the leader, returns what the worker is to remember from now on, which includes all that it had seen. */
     private Timeline.Sighting hear(Witness.Testimony testimony) throws InterruptedException {
-        if (!requireLeader().equals(self)) {
-            throw new ClusterException("This gateway does not lead");
-        }
+        requireLeader();
         Reign current = reign();
         Snapshot latest = latest();
         if (!latest.get(CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {

@@ -62,7 +62,7 @@ public final class Witness implements AutoCloseable {
     private final BackgroundLoop speaker;
     private final BackgroundLoop saver;
     private volatile Sighting seen;
-    private int leaderIndex;
+    private int gatewayIndex;
     private Sighting saved;
     private boolean closed;
 
@@ -77,6 +77,7 @@ public final class Witness implements AutoCloseable {
         this.gateways = gateways;
         this.rpc = rpc;
         this.clusterId = clusterId;
+        this.gatewayIndex = node.hashCode();
         this.saved = load();
         this.seen = saved;
         this.testimony = () -> new Testimony(clusterId.get(), node, seen, followedRevision.getAsLong());
@@ -92,7 +93,7 @@ public final class Witness implements AutoCloseable {
     }
 
     /**
-     * Tells the leader now, as a worker does before it joins. A node that has never joined has nothing to tell.
+     * Tells the leader now, through any gateway, as a worker does before it joins. A node that has never joined has nothing to tell.
      *
      * @throws RpcException if no gateway takes its word
      */
@@ -104,12 +105,12 @@ public final class Witness implements AutoCloseable {
         try {
             List<Address> candidates = gateways.get();
             for (int left = candidates.size(); left > 0; left--) {
-                Address gateway = candidates.get(Math.floorMod(leaderIndex, candidates.size()));
+                Address gateway = candidates.get(Math.floorMod(gatewayIndex, candidates.size()));
                 try {
                     seen = rpc.call(Peer.at(gateway), TESTIFY, testimony.get(), TIMEOUT);
                     return;
                 } catch (RpcException e) {
-                    leaderIndex++;
+                    gatewayIndex++;
                     if (left == 1) {
                         throw e;
                     }
