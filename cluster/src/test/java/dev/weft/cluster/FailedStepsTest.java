@@ -118,13 +118,16 @@ final class FailedStepsTest {
         }
 
         private void fillSegmentsAndImages() {
-            await("the start of each running gateway's log to be dropped", () -> {
+            // The log's start is dropped after each image, though its files stay if their deletion fails.
+            await("some images on each running gateway", () -> {
                 confirm(10, 70_000);
                 return IntStream.of(all)
                         .limit(2)
-                        .mapToObj(gateway -> CatalogFiles.of(cluster, gateway))
-                        .allMatch(files -> !files.images().isEmpty() && files.named("log_[1-5]?\\d-.*").isEmpty());
+                        .noneMatch(gateway -> CatalogFiles.of(cluster, gateway)
+                                .named("snapshot\\.\\d+_\\d{3,}")
+                                .isEmpty());
             });
+            confirm(5, 10);
         }
 
         private void overwriteAnEntryThatWasNotCommitted() {

@@ -69,7 +69,8 @@ record LogSegmentFile(
         List<LogEntryProto> configurations = new ArrayList<>();
         LogPosition last = LogPosition.NONE;
         int offset = HEADER.length;
-        for (long index = start; ; index++) {
+        // What lies beyond the end in the name was cut off, and is back because Ratis did not sync that.
+        for (long index = start; index <= namedEnd.orElse(Long.MAX_VALUE); index++) {
             Optional<Framed> framed = Framed.at(bytes, offset);
             if (framed.isEmpty() || framed.get().entry.getIndex() != index) {
                 break;

@@ -626,7 +626,11 @@ final class Replica implements AutoCloseable {
         }
         try {
             cut.join();
-        } catch (CompletionException e) {
+            // Ratis reports success even if the files could not be cut.
+            if (raftLog.getFlushIndex() >= image.index()) {
+                throw new IOException("The disk still has the entries");
+            }
+        } catch (CompletionException | IOException e) {
             machine.writeFailed(e);
             throw new IOException("The log could not be cut", e);
         }

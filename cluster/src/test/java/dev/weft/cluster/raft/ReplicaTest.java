@@ -106,6 +106,26 @@ final class ReplicaTest {
     }
 
     @Test
+    void anImageIsRefusedIfTheEntriesThatItContradictsCannotBeCut() throws Exception {
+        append(entries(1, LogPosition.NONE, 10));
+        Path segment = folder.segments().getFirst().path();
+        Files.move(segment, root.resolve("out of reach"));
+        Files.createDirectory(segment);
+        assertThatThrownBy(() -> install(image(new LogPosition(2, 5)))).hasMessageContaining("could not be cut");
+        assertThat(replica.whyStopped()).isPresent();
+    }
+
+    /** Ratis does not sync a segment that it has cut, so a loss of power may bring back its end under the new name. */
+    @Test
+    void entriesThatWereCutDoNotComeBackInThePlaceOfTheirSuccessors() throws Exception {
+        append(entries(1, LogPosition.NONE, 10));
+        byte[] uncut = Files.readAllBytes(folder.segments().getFirst().path());
+        append(entries(2, new LogPosition(1, 4), 2));
+        Files.write(folder.segments().getFirst().path(), uncut);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 6));
+    }
+
+    @Test
     void entriesThatFollowAnImageAreKept() throws Exception {
         append(entries(1, LogPosition.NONE, 10));
         assertThat(install(image(new LogPosition(1, 5))).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
