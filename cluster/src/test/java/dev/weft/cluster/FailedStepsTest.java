@@ -119,19 +119,23 @@ final class FailedStepsTest {
 
         private void fillSegmentsAndImages() {
             // The log's start is dropped after each image, though its files stay if their deletion fails.
-            await("some images on each running gateway", () -> {
+            while (IntStream.of(all).limit(2).anyMatch(this::lacksAnImageBeyondEntry100)) {
+                assertThat(confirmed).as("the changes made in wait for images").isLessThan(1000);
                 confirm(10, 70_000);
-                return IntStream.of(all)
-                        .limit(2)
-                        .noneMatch(gateway -> CatalogFiles.of(cluster, gateway)
-                                .named("snapshot\\.\\d+_\\d{3,}")
-                                .isEmpty());
-            });
+            }
             confirm(5, 10);
+        }
+
+        private boolean lacksAnImageBeyondEntry100(int gateway) {
+            return CatalogFiles.of(cluster, gateway)
+                    .named("snapshot\\.\\d+_\\d{3,}")
+                    .isEmpty();
         }
 
         private void overwriteAnEntryThatWasNotCommitted() {
             confirm(1, 10);
+            // A gateway that has not caught up needs both others.
+            assertNothingIsLost();
             int leader = cluster.awaitLeaderAmong(all);
             Catalog catalog = cluster.catalog(leader);
             cluster.isolate(leader);
