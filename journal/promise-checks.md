@@ -28,7 +28,8 @@ The single gateway never lost or damaged its disk. The promises that are marked 
 The outside checker does not send `SETTLE WRITES` before it looks for a write whose outcome is unknown. Its rule on such looks held all the same, but in only 22 checks, and that statement itself was not checked.
 
 **Reading the errors** in the outside checker's records showed one bug that no rule judges: [a read of a dropped model's tag was told to name a number](bugs/tag-of-a-dropped-model.md). It is fixed in 1dab283.
-Two things were left as they are, since their messages are right. A file out of reach, or too few machines for a new one, has the error name `GENERIC_INTERNAL_ERROR`. And an export of a model that does not exist is answered with HTTP 500.
+An export of a model that does not exist was [answered with HTTP 500](bugs/export-of-a-missing-model-answered-500.md), which is mended too.
+One thing was left as it is, since its message is right. A file out of reach, or too few machines for a new one, has the error name `GENERIC_INTERNAL_ERROR`.
 
 **The targets for speed were missed,** and these runs cannot tell whether they hold on a quiet machine.
 

@@ -1,16 +1,16 @@
-# A holdout keeps the copies of a row together if rows begin to repeat only after `CREATE MODEL`
+# A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`
 
 - **Area:** models
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none; it is a cousin of F3
 - **Test:** `CourseOfTrainingTest.aShareDividesTheCopiesOfRowsThatBeginToRepeatAfterTheModelWasCreated`
-- **Known issue:** If a model has a `holdout` but no `id`, and its rows begin to repeat heavily only after it was created, all copies of a row fall on one side. Give it an `id`, or create it again.
 
-**How it showed.** A model without an `id` is created on measurements that all differ. Later they become a constant, and then all late shipments of a carrier are held out, or none.
+**How it showed.** A model without an `id` was created on measurements that all differ. Later they became a constant, and then all late shipments of a carrier were held out, or none.
 
-**Cause.** Whether scans [number a row's copies](holdout-took-all-copies-of-a-row.md) is decided once, from the rows that the model was created on.
+**Cause.** Whether scans [number a row's copies](holdout-took-all-copies-of-a-row.md) was decided once, from the rows that the model was created on.
 
-**Fix.** Small sources with only discrete columns are numbered from the start, since those are the ones that usually come to repeat. Numbering every source would put a `GROUP BY` of all columns into every scan, which a large source of vectors cannot afford. Deciding in each job needs one more scan before the first batch, and was not tried.
+**Fix.** If `CREATE MODEL` found no reason to number them, each job decides for its own rows, in `CopyNumbering`. The estimate does not depend on the order of the rows, so a new leader, `training_batch` and a version that is computed again
+all come to the same answer, and nothing is stored. The sample of held-out rows follows it too, also under a condition. Numbering every source would have put a `GROUP BY` of all columns into every scan of a large source of vectors.
 
-**Cost.** None.
+**Cost.** A job with a holdout scans its source once more, and reads only the hashes of stored vectors for that. When the answer changes from one job to the next, the further copies of a row may change sides. The encoding has `copies`, whose absence means that they stay together, as they do for old models.

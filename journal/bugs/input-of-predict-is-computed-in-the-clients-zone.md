@@ -1,17 +1,18 @@
-# A client in another zone or language than a model's author scores the model's own view with other values, and is not refused
+# A client in another zone or language than a model's author scored the model's own view with other values, and was not refused
 
 - **Area:** models
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none; it is a cousin of F2
-- **Test:** `SourceSettingsTest.aClientInAnotherZoneGetsTheAuthorsScoresForTheModelsOwnViewOrIsRefused`
-- **Known issue:** The input of `predict` and `evaluate` is computed in the zone and language of the client that scores, while the model learned in its author's (UTC and American English for a model of an older release). Put expressions such as `hour(from_unixtime(t))` in `TRANSFORM`, which is the same for everybody, or score from the author's zone and language.
+- **Test:** `SourceSettingsTest.aClientInAnotherZoneOrLanguageGetsTheAuthorsScoresOrIsRefused`, `SourceSettingsTest.aColumnIsRefusedOnlyIfTheModelsOwnDependedOnTheSetting`
 
-**How it showed.** A client in Tokyo trains on a view with `hour(from_unixtime(epoch))`. A client in UTC scores the same view, and gets other probabilities without a word.
+**How it showed.** A client in Tokyo trained on a view with `hour(from_unixtime(epoch))`. A client in UTC scored the same view, and got other probabilities without a word.
 
 **Cause.** [The model's query keeps its author's settings](source-ignored-the-clients-zone-and-language.md), but the input is part of the scoring client's statement, which has one zone and one language. The function sees only its values.
 
-**Fix.** None was built. Refusing every client in another zone would stop those whose input does not depend on it, which is nearly all, and every old model outside UTC. What is left to try is to refuse only if both the model's query and the
-input's plan hold a function or a cast that reads the zone or the language. That needs a list of those, and a look at the plan before its constants are folded.
+**Fix.** `SettingsOfColumns` follows the zone and the language through a plan, before its constants are folded, to the columns whose values depend on them. `predict`, `evaluate` and `feature_importance` are refused if the client differs from the author in a setting,
+and a column that the model reads depends on it both in the model's query and in the input. A condition that only chooses rows, a column that is not read, an instant that only carries the zone, and a pattern of digits refuse nobody.
+Casts, `AT LOCAL`, `current_date`, windows, subqueries and lambdas were tried. Computing the input in the author's zone instead would have changed the client's own conditions and the columns that pass through.
 
-**Cost.** None.
+**Cost.** Where the plan does not tell, as for a function that the query defines, the column is taken to depend on the setting. Two names of one zone count as two zones. For a client with other settings, the model's query is planned once more for each job whose version is scored.
+Nothing can tell in what zone a column was computed before it was stored in a table.

@@ -1,17 +1,19 @@
-# A job that runs across the upgrade goes on without a word if a mended fault of the SQL engine changes its rows
+# A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows
 
 - **Area:** models
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none; it is a cousin of F7
-- **Test:** `SourceDatabaseTest.norIsOneWhoseRowsAMendedFaultOfTheEngineHasChanged`
-- **Known issue:** If a model's query met one of the wrong answers that this release mends, a job that was running during the upgrade trains on the old rows before it and the right ones after it, and does not say so. Stop running jobs before you upgrade.
+- **Test:** `OlderJobTest`, `UpgradeTest.oldFoldersOpenAndTheirJobGoesOn`
 
-**How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, and is NULL now, but a job of ad0d0f4c whose query has it is taken up again.
+**How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, and is NULL now, but a job of ad0d0f4c whose query has it was taken up again.
 
-**Cause.** The check that [refuses to take up such a job](source-functions-depended-on-the-processor.md) knows only the functions whose last bit changed. An older release recorded nothing of a job's rows that they could be compared with.
+**Cause.** The check that [refused to take up such a job](source-functions-depended-on-the-processor.md) knew only the functions whose last bit changed. An older release recorded nothing of a job's rows that they could be compared with, and
+[the mended faults](../../docs/trino.md#mended-faults) depend on types and values, so the query's text does not tell.
 
-**Fix.** None was built. [The mended faults](../../docs/trino.md#mended-faults) lie in joins, casts, lists and comparisons, and depend on types and values, so a rule that goes by the query's text would end nearly every running job,
-though those are promised to carry over. What is left to try is to compute the job's last committed interval again, and to go on only if its fingerprint agrees. A lost version of such a job is never replaced by other weights, since its fingerprint is compared.
+**Fix.** Such a job first computes its latest version again, from the version that it started with, and goes on only if the fingerprint is the same. Its record then says so. Otherwise it fails, says why, and keeps its versions.
+The last interval alone would not have done, since one changed row of a large source leaves many batches as they were. This replaces the list of functions for jobs, and also covers vectors that shared a hash.
+If the version that the job started with is lost or no longer kept, which in 93ebad7 is usual, only the iterations since its oldest whole version are checked. If it has no such version, it fails.
+`training_batch` cannot be checked in this way: for an iteration of an older release it shows the batch of the right rows.
 
-**Cost.** None.
+**Cost.** A job that runs across the upgrade does its work so far twice, and a job with a time loses that much of it. `FrozenQuery` has `mendedEngine`, whose absence means an older release.

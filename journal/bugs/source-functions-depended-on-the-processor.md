@@ -10,8 +10,8 @@
 
 **Cause.** Trino calls `Math`, whose last bit is the processor's, and a row's place in the batches is a hash of its bits.
 
-**Fix.** The launcher turns those nine routines off, so every query gets the results of `StrictMath`, also through functions that only use them inside. No ARM machine was at hand. A job of an older release whose query calls such a function is not taken up again, and neither is its `training_batch`: both say why. A lost version is still computed again if its fingerprint agrees. Sources whose rows change because the engine's answers were mended are not recognised in that way. `SourceDatabaseTest` checks that refusal by itself, and not across a real upgrade.
+**Fix.** The launcher turns those nine routines off, so every query gets the results of `StrictMath`, also through functions that only use them inside. No ARM machine was at hand. A job of an older release [goes on only if its weights come out the same](job-across-an-upgrade-mixes-mended-rows.md), and its `training_batch` is refused if the query calls such a function: both say why. A lost version is still computed again if its fingerprint agrees. `SourceDatabaseTest` checks the refusal of `training_batch` by itself, and not across a real upgrade.
 
-**Cost.** These functions are slower, and their last bit changes for a few results in a hundred, also for old models. `FrozenQuery` gains `portableMath`.
+**Cost.** These functions are slower, and their last bit changes for a few results in a hundred, also for old models. `FrozenQuery` gains `mendedEngine`.
 
-**Second look.** A job of ad0d0f4c without such functions went on across a real upgrade, and a model with `ln` trained on to other bits, as documented. Rows that the engine's mends change are [an open bug](job-across-an-upgrade-mixes-mended-rows.md).
+**Second look.** A job of ad0d0f4c without such functions went on across a real upgrade, and a model with `ln` trained on to other bits, as documented.

@@ -14,4 +14,4 @@
 
 **Cost.** `SourceQuery` gains `timeZone` and `language`, whose absence means UTC and en-US. `TRANSFORM` of a new model is in its author's zone, and no longer in UTC.
 
-**Second look.** Read. A client that scores from another zone is [an open bug](input-of-predict-is-computed-in-the-clients-zone.md).
+**Second look.** Read. A client that scores from another zone is [refused where that matters](input-of-predict-is-computed-in-the-clients-zone.md).

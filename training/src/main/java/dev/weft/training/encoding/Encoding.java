@@ -20,8 +20,7 @@ import java.util.stream.Stream;
  *     encoding from before spools were sparse, whose model keeps the shuffle of that time
  * @param reports what the fitting found in each column; none for a model that is older than these
  * @param sampleWeight the column that says how much each row counts in the loss
- * @param repeatsRows whether rows repeat so much that a holdout must treat each copy as a row of its own. It is false for a
- *     model that is older than this rule
+ * @param copies how a holdout treats the copies of a row
  */
 public record Encoding(
         List<Feature> features,
@@ -34,7 +33,7 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
-        boolean repeatsRows) {
+        Copies copies) {
     /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -42,6 +41,15 @@ public record Encoding(
     public static final String NO_KEY = "(no key)";
 
     private static final int TERMS_GUESS = 32;
+
+    public enum Copies {
+        /** They are on one side, and are drawn together or not at all. A model that is older than the other rules has this one. */
+        TOGETHER,
+        /** Each is a row of its own. */
+        NUMBERED,
+        /** Each job numbers them if its own rows repeat so much that it matters, and otherwise keeps them together. */
+        NUMBERED_IF_COMMON
+    }
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -56,9 +64,14 @@ public record Encoding(
 
     public Encoding {
         reports = Objects.requireNonNullElse(reports, List.of());
+        copies = Objects.requireNonNullElse(copies, Copies.TOGETHER);
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
+        return holdingOut(split, copies);
+    }
+
+    public Encoding holdingOut(Optional<Holdout> split, Copies rule) {
         return new Encoding(
                 features,
                 target,
@@ -70,12 +83,12 @@ public record Encoding(
                 exampleBytes,
                 reports,
                 sampleWeight,
-                repeatsRows);
+                rule);
     }
 
     /** Whether some copies of a row may be held out while the others are trained on. */
     public boolean dividesCopies() {
-        return repeatsRows && holdout.isPresent();
+        return copies == Copies.NUMBERED && holdout.isPresent();
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -172,7 +185,7 @@ public record Encoding(
                 exampleBytes,
                 other.reports,
                 sampleWeight,
-                repeatsRows);
+                copies);
     }
 
     private List<String> outline() {

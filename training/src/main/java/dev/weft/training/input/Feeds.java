@@ -22,11 +22,6 @@ public interface Feeds {
      */
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
-    /**
-     * Refuses a query that an older release froze, if it would give other rows now than it did then. It runs on a gateway.
-     */
-    void requireSameRows(FrozenQuery source);
-
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Fitted fit(FrozenQuery source, EncodingOptions options);
 

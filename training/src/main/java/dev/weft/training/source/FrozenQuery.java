@@ -9,7 +9,8 @@ import java.util.List;
  * @param files what a catalog entry must keep alive for the snapshot to stay readable
  * @param tables the name and version of each table, for people to read
  * @param timeMillis what {@code current_timestamp} and its relatives return
- * @param portableMath whether {@code ln} and its like gave the same bits on any processor. They did not when an older release froze it
+ * @param mendedEngine false if an older release froze it. Some of that one's answers were wrong, and its {@code ln} and their like
+ *     gave other bits on another processor
  */
 public record FrozenQuery(
         SourceQuery query,
@@ -17,7 +18,7 @@ public record FrozenQuery(
         List<String> files,
         List<String> tables,
         long timeMillis,
-        boolean portableMath) {
+        boolean mendedEngine) {
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
         this(query, snapshot, files, tables, timeMillis, true);
     }
@@ -29,6 +30,10 @@ public record FrozenQuery(
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis, portableMath);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, mendedEngine);
+    }
+
+    public FrozenQuery ofMendedEngine() {
+        return new FrozenQuery(query, snapshot, files, tables, timeMillis);
     }
 }

@@ -91,6 +91,23 @@ final class ExchangeTest {
         }
     }
 
+    @Test
+    void aClientsMistakeIsNotAnsweredAsAFaultOfTheGateway() throws IOException, InterruptedException {
+        assertThat(statusOfExport("model=no_such_model")).isEqualTo(404);
+        assertThat(statusOfExport("model=exported&version=999999")).isEqualTo(404);
+        assertThat(statusOfExport("model=exported&version=last")).isEqualTo(400);
+    }
+
+    private static int statusOfExport(String query) throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(cluster.server(0).resolve("/weft/models/v1/safetensors?" + query))
+                .header("X-Trino-User", "test");
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+        }
+    }
+
     /** After id 900 there are keys that training has not met. */
     @Test
     void vectorsGoToOnnxAndComeBackFromSafetensors() throws OrtException {

@@ -1,16 +1,20 @@
 package dev.weft.acceptance.feed;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import io.trino.jdbc.TrinoConnection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,26 +28,93 @@ final class SourceSettingsTest {
             hour(from_unixtime(epoch)) AS hour, format_datetime(day, 'EEE') AS weekday, current_user || current_schema AS who, y""";
     private static final String HOLDOUT = "hour(from_unixtime(epoch)) < 3";
 
+    /** Expressions by their names, which depend on the time zone. */
+    private static final Map<String, String> OF_THE_ZONE = Map.of(
+            "hour", "hour(from_unixtime(epoch))",
+            "midnight", "to_unixtime(day)",
+            "age", "date_diff('day', day, current_date)",
+            "local", "hour(from_unixtime(epoch, 'Europe/Paris') AT LOCAL)",
+            "parsed", "to_unixtime(CAST(ARRAY[CAST(day AS varchar)] AS array(timestamp with time zone))[1])",
+            "latest", "hour(max(from_unixtime(epoch)) OVER (PARTITION BY y))",
+            "same_day", "count(*) OVER (PARTITION BY date(from_unixtime(epoch)))",
+            "mornings", "(SELECT count(*) FROM events WHERE hour(from_unixtime(epoch)) < 5)",
+            "in_a_list", "transform(ARRAY[from_unixtime(epoch)], at -> hour(at))[1]");
+
+    private static final Map<String, String> OF_THE_LANGUAGE = Map.of(
+            "weekday", "format_datetime(day, 'EEE')",
+            "month_name", "date_format(day, '%M')",
+            "amount", "format('%.1f', y * 1e0)");
+
+    private static final Map<String, String> OF_NEITHER = Map.of(
+            "instant", "from_unixtime(epoch)",
+            "told", "hour(from_unixtime(epoch, 'Asia/Tokyo'))",
+            "moved", "hour(from_unixtime(epoch) AT TIME ZONE 'Asia/Tokyo')",
+            "recent", "from_unixtime(epoch) > now() - INTERVAL '7' DAY",
+            "digits", "date_format(day, '%m') || format_datetime(day, 'yy') || format('%s', y)");
+
     @Test
-    @KnownBug(value = "input-of-predict-is-computed-in-the-clients-zone", failsWith = "the scores in another zone")
-    void aClientInAnotherZoneGetsTheAuthorsScoresForTheModelsOwnViewOrIsRefused() throws SQLException {
+    void aClientInAnotherZoneOrLanguageGetsTheAuthorsScoresOrIsRefused() throws SQLException {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("scoring_zone")) {
             TrinoConnection connection = sql.connection().unwrap(TrinoConnection.class);
             connection.setTimeZoneId("Asia/Tokyo");
+            connection.setLocale(Locale.GERMANY);
+            Map<String, String> features = new TreeMap<>();
+            Stream.of(OF_THE_ZONE, OF_THE_LANGUAGE, OF_NEITHER).forEach(features::putAll);
             sql.execute(EVENTS);
-            sql.execute("CREATE VIEW hours AS SELECT hour(from_unixtime(epoch)) AS hour, y FROM events");
-            sql.execute("CREATE MODEL of_hours WITH (label = 'y') AS TABLE hours");
-            sql.execute("TRAIN MODEL of_hours TO VERSION 1");
-            String scores = "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('of_hours', TABLE(hours)))";
-            Object ofTheAuthor = sql.value(scores);
+            sql.execute("CREATE VIEW features AS SELECT %s, y FROM events".formatted(selecting(features)));
+            sql.execute("CREATE TABLE prepared AS SELECT epoch, day, %s, y FROM events".formatted(selecting(features)));
+            sql.execute("CREATE MODEL zone_of_view WITH (label = 'y') AS TABLE features");
+            sql.execute("TRAIN MODEL zone_of_view TO VERSION 1");
+            String scores = "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('zone_of_view', TABLE(%s)))";
+            Object ofTheAuthor = sql.value(scores.formatted("prepared"));
 
             connection.setTimeZoneId("UTC");
-            try {
-                assertThat(sql.value(scores)).as("the scores in another zone").isEqualTo(ofTheAuthor);
-            } catch (Sql.Failure refusal) {
-                assertThat(refusal).hasMessageContaining("Asia/Tokyo");
+            connection.setLocale(Locale.US);
+            for (String function : List.of("predict", "evaluate", "feature_importance")) {
+                assertThatThrownBy(() ->
+                                sql.rows("SELECT * FROM TABLE(%s('zone_of_view', TABLE(features)))".formatted(function)))
+                        .hasMessageContaining("depends on your");
             }
+            UnaryOperator<String> computing = computed -> scores.formatted("SELECT %s FROM prepared"
+                    .formatted(features.keySet().stream()
+                            .map(name -> name.equals(computed) ? features.get(name) + " AS " + name : name)
+                            .collect(joining(", "))));
+            Map.of("time zone, and the model learned it in Asia/Tokyo", OF_THE_ZONE, "language, and the model learned it in de-DE", OF_THE_LANGUAGE)
+                    .forEach((reason, dependent) -> dependent.keySet().forEach(name -> assertThatThrownBy(() -> sql.value(computing.apply(name)))
+                            .hasMessageContaining("Column '%s' of the input depends on your %s", name, reason)));
+
+            String indifferent = "SELECT %s, %s, hour(now()) AS not_read FROM prepared WHERE day < current_date + INTERVAL '999' YEAR"
+                    .formatted(String.join(", ", Sets.difference(features.keySet(), OF_NEITHER.keySet())), selecting(OF_NEITHER));
+            assertThat(sql.value(scores.formatted(indifferent))).isEqualTo(ofTheAuthor);
         }
+    }
+
+    /** Only the input's author knows in what zone a stored column was computed. */
+    @Test
+    void aColumnIsRefusedOnlyIfTheModelsOwnDependedOnTheSetting() throws SQLException {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("scoring_stored")) {
+            TrinoConnection connection = sql.connection().unwrap(TrinoConnection.class);
+            connection.setTimeZoneId("Asia/Tokyo");
+            sql.execute(EVENTS);
+            sql.execute("CREATE VIEW instants AS SELECT from_unixtime(epoch) AS at, epoch % 24 AS stored, y FROM events");
+            sql.execute(
+                    "CREATE MODEL zone_of_transform WITH (label = 'y') TRANSFORM (hour(at) AS hour, stored, y) AS TABLE instants");
+            sql.execute("TRAIN MODEL zone_of_transform TO VERSION 1");
+
+            connection.setTimeZoneId("UTC");
+            String scored = "SELECT count(*) FROM TABLE(predict('zone_of_transform', TABLE(%s)))";
+            assertThatThrownBy(() -> sql.value(scored.formatted("instants")))
+                    .hasMessageContaining("Column 'at' of the input depends on your time zone");
+            assertThat(sql.longValue(scored.formatted(
+                            "SELECT at AT TIME ZONE 'Asia/Tokyo' AS at, hour(at) AS stored FROM instants")))
+                    .isEqualTo(2000);
+        }
+    }
+
+    private static String selecting(Map<String, String> columns) {
+        return columns.entrySet().stream()
+                .map(column -> column.getValue() + " AS " + column.getKey())
+                .collect(joining(", "));
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,7 +106,6 @@ final class CourseOfTrainingTest {
     }
 
     @Test
-    @KnownBug(value = "holdout-keeps-copies-together-that-come-later", failsWith = "the largest error of a risk")
     void aShareDividesTheCopiesOfRowsThatBeginToRepeatAfterTheModelWasCreated() {
         String shipments =
                 "SELECT 'carrier ' || CAST(n %% 20 AS varchar) AS carrier, %s AS kg, n / 20 %% 10 < 3 AS late FROM TABLE(sequence(1, 40000)) t(n)";
@@ -122,6 +120,9 @@ final class CourseOfTrainingTest {
                                 "SELECT max(abs(probabilities[2] - 0.3)) FROM TABLE(predict('repeating_later', TABLE(shipments)))"))
                 .as("the largest error of a risk")
                 .isLessThan(0.15);
+        assertThat(sql.doubleValue("SELECT holdout_loss FROM repeating_later.versions WHERE version = 200"))
+                .as("the loss of a fair sample, of which 30% are late")
+                .isBetween(0.58, 0.64);
     }
 
     private static void create(String model, String options) {

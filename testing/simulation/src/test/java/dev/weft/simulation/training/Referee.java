@@ -2,7 +2,9 @@ package dev.weft.simulation.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -72,6 +74,9 @@ final class Referee implements World.Witness {
     /** For each version that has been probed, by its manifest, whether the latest probe found it readable. */
     private final Map<FileRef, Boolean> foundReadable = new HashMap<>();
 
+    /** The same for each gateway, by its store, of the probes with which it tried to end a job. */
+    private final Table<Store, FileRef, Boolean> resultFoundReadable = HashBasedTable.create();
+
     Referee(World world) {
         this.world = world;
     }
@@ -102,6 +107,11 @@ final class Referee implements World.Witness {
     @Override
     public void probed(FileRef manifest, boolean readable) {
         foundReadable.put(manifest, readable);
+    }
+
+    @Override
+    public void probedResult(Store store, FileRef manifest, boolean readable) {
+        resultFoundReadable.put(store, manifest, readable);
     }
 
     @Override
@@ -193,7 +203,7 @@ final class Referee implements World.Witness {
         for (Job job : Jobs.all(after)) {
             if (!job.isActive() && Jobs.find(before, job.id()).orElseThrow().isActive()) {
                 checkEnd(job, before, after, model.orElseThrow());
-                checkPublication(job, before, after, model.orElseThrow());
+                checkPublication(proposer, job, before, after, model.orElseThrow());
             }
         }
     }
@@ -273,7 +283,7 @@ final class Referee implements World.Witness {
     }
 
     /** Faults may keep a result that has to be judged from being published, but must never let one through. */
-    private void checkPublication(Job job, Snapshot before, Snapshot after, Model model) {
+    private void checkPublication(Boot proposer, Job job, Snapshot before, Snapshot after, Model model) {
         Job.Ending ending = job.ending().orElseThrow();
         Optional<Version> incumbent = Versions.published(before, model);
         boolean moved =
@@ -312,9 +322,9 @@ final class Referee implements World.Witness {
         world.check(
                 !moved
                         || judged
-                        || foundReadable.containsKey(
-                                ending.version().orElseThrow().manifest()),
-                "Promise 2: job %d published a version that nobody had probed",
+                        || Boolean.TRUE.equals(resultFoundReadable.get(
+                                proposer.store, ending.version().orElseThrow().manifest())),
+                "Promise 2: job %d published a version that its gateway's last probe had not found readable",
                 job.id());
         world.count(moved ? "published job" : worse ? "withheld job" : "unpublished job");
         if (ending.version()

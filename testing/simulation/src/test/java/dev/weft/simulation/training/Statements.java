@@ -61,7 +61,7 @@ record Statements(World world, Boot gateway) {
                     0,
                     List.of(),
                     Optional.empty(),
-                    false);
+                    Encoding.Copies.TOGETHER);
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Estimates how much a source's rows repeat, within about 5%: the sum of the squares of their numbers of copies (Alon, Matias
  * and Szegedy, 1996). Its state does not depend on the order in which rows are added or estimates are merged.
  */
-final class Repetition {
+public final class Repetition {
     private static final int COUNTERS = 1024;
 
     /** This is over five standard deviations above what a source without copies gives. */
@@ -20,16 +20,16 @@ final class Repetition {
     private long[] counters = new long[COUNTERS];
 
     /** @param row a hash */
-    void add(long row) {
+    public void add(long row) {
         counters[(int) row & (COUNTERS - 1)] += row < 0 ? -1 : 1;
     }
 
-    void add(Repetition other) {
+    public void add(Repetition other) {
         Arrays.setAll(counters, index -> counters[index] + other.counters[index]);
     }
 
     /** Whether a sample of the different rows would be no fair sample of all the rows, of which there are so many. */
-    boolean skewsSamples(long rows) {
+    public boolean skewsSamples(long rows) {
         double squares = Arrays.stream(counters)
                 .mapToDouble(counter -> (double) counter * counter)
                 .sum();

@@ -28,6 +28,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -82,12 +83,14 @@ public final class ClusterValidator implements Validator {
     private final Store store;
     private final Scorers scorers;
     private final SourceEngine sourceEngine;
+    private final CopyNumbering numbering;
 
-    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine) {
+    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, CopyNumbering numbering) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
+        this.numbering = numbering;
         node.rpc().handle(SCORE, this::scoreOnOwnThreads);
     }
 
@@ -108,7 +111,7 @@ public final class ClusterValidator implements Validator {
 
     private FileRef draw(TrainingRecipe recipe, Lease lease) {
         ModelOptions options = recipe.model().options();
-        Encoding encoding = recipe.model().encoding(store);
+        Encoding encoding = encodingOfScans(recipe);
 
         int wanted = options.validation().orElseThrow().rowsToDraw(options.batchSize());
         int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, wanted);
@@ -233,7 +236,9 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
-        Encoding encoding = recipe.model().encoding(store);
+        Encoding fitted = recipe.model().encoding(store);
+        // All rows that meet a condition are scored, whether their copies are numbered or not.
+        Encoding encoding = fitted.holdout().isPresent() ? encodingOfScans(recipe) : fitted;
         var task = new SourceScan.Validate(
                 new Scorers.Subject(recipe.model(), version), encoding.columns(), encoding.dividesCopies());
         Metrics total = Metrics.empty(
@@ -245,6 +250,10 @@ public final class ClusterValidator implements Validator {
             throw new FeedException(NO_ROWS);
         }
         return (float) total.loss();
+    }
+
+    private Encoding encodingOfScans(TrainingRecipe recipe) {
+        return numbering.settle(recipe.model().encoding(store), heldOutSource(recipe));
     }
 
     private static FrozenQuery heldOutSource(TrainingRecipe recipe) {

@@ -3,6 +3,7 @@ package dev.weft.training.input.scan;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.Repetition;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.RepeatedRows;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ final class CountCollector implements ScanCollector {
     private final SourceScan.Count count;
     private final LongAdder usable = new LongAdder();
     private final Map<Suspect, Long> copies = new ConcurrentHashMap<>();
+    private final Repetition repetition = new Repetition();
 
     CountCollector(SourceScan.Count count) {
         this.count = count;
@@ -31,14 +33,17 @@ final class CountCollector implements ScanCollector {
         ExampleReader reader = new ExampleReader(count.encoding(), columns);
         return rows -> {
             long[] contents = RowHashes.ofEach(rows);
+            var ofPage = new Repetition();
             for (int row = 0; row < rows.size(); row++) {
                 if (reader.isUsable(rows, row)) {
                     usable.increment();
+                    ofPage.add(contents[row]);
                     if (Arrays.binarySearch(count.suspects(), contents[row]) >= 0) {
                         copies.merge(new Suspect(contents[row], reader.digest(rows, row)), 1L, Long::sum);
                     }
                 }
             }
+            merge(ofPage);
             if (copies.size() > count.suspects().length + SURPLUS_MAX) {
                 throw new FeedException(
                         "Too many different rows of the model's source share a hash to be told apart; give the model an id");
@@ -46,12 +51,16 @@ final class CountCollector implements ScanCollector {
         };
     }
 
+    private synchronized void merge(Repetition part) {
+        repetition.add(part);
+    }
+
     @Override
-    public byte[] report() {
+    public synchronized byte[] report() {
         return Json.toBytes(new CountResult(
                 usable.sum(),
                 copies.entrySet().stream()
                         .map(row -> new RepeatedRows.Tally(row.getKey().content, row.getKey().digest, row.getValue()))
-                        .toList()));
+                        .toList(), repetition));
     }
 }

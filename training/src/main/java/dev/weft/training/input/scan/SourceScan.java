@@ -125,7 +125,7 @@ public record SourceScan(String id, Task task) {
 
         @Override
         public boolean numbersCopies() {
-            return encoding.repeatsRows();
+            return encoding.copies() == Encoding.Copies.NUMBERED;
         }
 
         @Override

@@ -17,6 +17,7 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.CountResult;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
@@ -50,6 +51,7 @@ public final class ClusterFeeds implements Feeds {
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final SourceScanner scanner;
+    private final CopyNumbering numbering;
 
     /** @param scratch a directory for temporary files, which vanish with the process */
     public ClusterFeeds(ClusterNode node, Store store, Scorers scorers, Path scratch, SourceEngine sourceEngine) {
@@ -57,6 +59,7 @@ public final class ClusterFeeds implements Feeds {
         this.store = store;
         this.sourceEngine = sourceEngine;
         sizes = new SourceSizes(sourceEngine);
+        numbering = new CopyNumbering(node, sourceEngine);
         try {
             this.scratch = Files.createDirectories(scratch);
         } catch (IOException e) {
@@ -69,14 +72,13 @@ public final class ClusterFeeds implements Feeds {
         return scanner;
     }
 
-    @Override
-    public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
-        return sourceEngine.freeze(query, snapshot);
+    public CopyNumbering numbering() {
+        return numbering;
     }
 
     @Override
-    public void requireSameRows(FrozenQuery source) {
-        sourceEngine.requireSameRows(source);
+    public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
+        return sourceEngine.freeze(query, snapshot);
     }
 
     @Override
@@ -106,7 +108,7 @@ public final class ClusterFeeds implements Feeds {
     public long countRows(FeedSpec spec) {
         long rows = persistently(() -> {
             LongAdder total = new LongAdder();
-            var task = new SourceScan.Count(spec.encoding(), new long[0]);
+            var task = new SourceScan.Count(encodingOfScans(spec), new long[0]);
             try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
                 scanResult.forEachReport(CountResult.class, (_, counted) -> total.add(counted.rows()));
             }
@@ -131,8 +133,13 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, SourceScan.Payload payload) {
-        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload), () -> (int)
+        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, () -> encodingOfScans(spec), payload), () -> (int)
                 node.membership().alive().stream().filter(Member::takesWork).count());
+    }
+
+    /** Without a share, it does not matter to training whether copies are numbered. */
+    private Encoding encodingOfScans(FeedSpec spec) {
+        return spec.encoding().holdout().isEmpty() ? spec.encoding() : numbering.settle(spec.encoding(), spec.source());
     }
 
     @Override
@@ -151,7 +158,7 @@ public final class ClusterFeeds implements Feeds {
 
     /** The text of each id in a batch, found by drawing that batch again. It runs on a gateway. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
-        requireSameRows(spec.source());
+        sourceEngine.requireSameRows(spec.source());
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);
                     SpoolReader reader = new SpoolReader(store, scratch)) {

@@ -222,7 +222,7 @@ public final class JobStateMachine {
             if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
                 end(Optional.empty(), commands);
             } else {
-                close(attempt, layoutOutdated.orElse("a lost version is restored"), now, commands);
+                close(attempt, layoutOutdated.orElse("a committed version has been computed again"), now, commands);
             }
             return;
         }

@@ -290,14 +290,14 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        ResumePoint resumePoint =
+        ResumePoint found =
                 ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
-        Optional<HoldoutTrend> trend = resumePoint.trend(snapshot);
+        Optional<HoldoutTrend> trend = found.trend(snapshot);
         if (trend.filter(HoldoutTrend::stopped).isPresent()) {
             return new DriverEvent.Converged();
         }
+        ResumePoint resumePoint = found.orCheckOfOlderWork(snapshot, recorded, store);
         Model model = resumePoint.recipe().model();
-        jobFeeds.requireSameRows(resumePoint);
         sampleWhilePlanning(resumePoint, model);
         AttemptLayout attemptLayout = layoutController.assign(
                 model, resumePoint.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);

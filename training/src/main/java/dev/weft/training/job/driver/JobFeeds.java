@@ -28,19 +28,6 @@ final class JobFeeds implements AutoCloseable {
         return feedOf(recipe).spool(from, until);
     }
 
-    /** @throws dev.weft.training.input.FeedException if a job would go on with other rows than it has trained on so far */
-    void requireSameRows(ResumePoint resumePoint) {
-        TrainingRecipe recipe = resumePoint.recipe();
-        // A replay needs no such check, since it must arrive at the lost version's fingerprint.
-        if (resumePoint.restoring().isEmpty()
-                && resumePoint
-                        .from()
-                        .filter(version -> version.number() > Math.max(0, recipe.after()))
-                        .isPresent()) {
-            feeds.requireSameRows(recipe.source());
-        }
-    }
-
     private Feed feedOf(TrainingRecipe recipe) {
         var spec = recipe.feedSpec(store);
         synchronized (this) {

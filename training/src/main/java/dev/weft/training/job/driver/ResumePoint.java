@@ -4,6 +4,8 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Store;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.version.DamageProbe;
@@ -18,7 +20,9 @@ import java.util.Optional;
  * oldest of the lost versions again, by the recipe that made it, and the next attempt goes on from there.
  *
  * @param from empty to start from nothing
- * @param loss what is lost of the latest version
+ * @param restoring the committed version that the attempt computes again
+ * @param loss what is lost of the latest version. It is empty if that version is only computed again to {@linkplain
+ *     #orCheckOfOlderWork check it}
  */
 record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Version> restoring, Optional<String> loss) {
     /**
@@ -67,6 +71,35 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
                     "%s, and no earlier version is left to compute it from".formatted(firstLoss.orElseThrow()));
         }
         return new ResumePoint(recipe, Optional.empty(), lost, firstLoss);
+    }
+
+    /**
+     * This point, unless an older release made the job's versions so far. Its query may give other rows today, since faults of the
+     * engine have been mended, and nothing was recorded that they could be compared with. So the job first computes its latest version
+     * again, from the oldest whole one since its start, and goes on only if the weights are the same.
+     */
+    ResumePoint orCheckOfOlderWork(Snapshot snapshot, Job job, Store store) {
+        long latest = from.map(Version::number).orElse(0L);
+        boolean goesOnFromOlderWork = !recipe.source().mendedEngine()
+                && restoring.isEmpty()
+                && job.iterationsUpTo(latest) > 0
+                && latest < job.terms().target().orElse(Long.MAX_VALUE);
+        if (!goesOnFromOlderWork) {
+            return this;
+        }
+        if (recipe.after() < 0) {
+            return new ResumePoint(recipe, Optional.empty(), from, Optional.empty());
+        }
+        Version oldest = Versions.all(snapshot, recipe.model()).stream()
+                .filter(version -> version.number() >= recipe.after() && version.number() < latest)
+                .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
+                .findFirst()
+                .orElseThrow(() -> Jobs.cannotContinueOlderWork("no version is left from which its work could be checked"));
+        return new ResumePoint(recipe, Optional.of(oldest), from, Optional.empty());
+    }
+
+    boolean checksOlderWork() {
+        return restoring.isPresent() && loss.isEmpty();
     }
 
     /** The held-out losses so far. They count on from run to run, until the tables or the options change. */

@@ -121,10 +121,7 @@ final class VersionCommitter {
         for (int round = 1; round <= ROUNDS_MAX; round++) {
             cluster.membership().probeMajority(snapshot);
             Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
-            Transaction transaction = resumePoint.restoring().isPresent()
-                    ? replaceLost(snapshot, version, lease)
-                    : Jobs.commit(snapshot, run, commit.parent(), version, lease);
-            if (cluster.catalog().commit(transaction).committed()) {
+            if (cluster.catalog().commit(transactionFor(snapshot, commit, version, lease)).committed()) {
                 return;
             }
             snapshot = cluster.catalog().snapshot();
@@ -153,9 +150,15 @@ final class VersionCommitter {
         history = history.append(losses, store, lease, SMALL_FILES);
     }
 
-    private Transaction replaceLost(Snapshot snapshot, Version recomputed, Lease lease) {
+    private Transaction transactionFor(Snapshot snapshot, Commit commit, Version version, Lease lease) {
+        if (resumePoint.restoring().isEmpty()) {
+            return Jobs.commit(snapshot, run, commit.parent(), version, lease);
+        }
+        if (resumePoint.checksOlderWork()) {
+            return Jobs.acceptOlderWork(snapshot, run, resumePoint.restoring().get(), version);
+        }
         try {
-            return Jobs.replaceLost(snapshot, run, recomputed, lease);
+            return Jobs.replaceLost(snapshot, run, version, lease);
         } catch (ModelException e) {
             throw new ModelException(
                     e.reason(), "%s. %s".formatted(resumePoint.loss().orElseThrow(), e.getMessage()));

@@ -101,6 +101,12 @@ public record Job(
         return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending);
     }
 
+    Job withOlderWorkAccepted() {
+        TrainingRecipe older = recipe.orElseThrow();
+        var accepted = new TrainingRecipe(older.after(), older.model(), older.source().ofMendedEngine());
+        return new Job(id, terms, attempt, stopping, Optional.of(accepted), ending);
+    }
+
     Job askedToStop() {
         return new Job(id, terms, attempt, true, recipe, ending);
     }

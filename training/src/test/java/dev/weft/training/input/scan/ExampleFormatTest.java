@@ -39,7 +39,7 @@ final class ExampleFormatTest {
             0,
             List.of(),
             Optional.empty(),
-            false);
+            Encoding.Copies.TOGETHER);
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),
             new SourceColumn("city", "varchar", Kind.CATEGORY),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.executor.NodeMemory;
+import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
@@ -67,6 +68,14 @@ public final class ModelFiles implements Extension, WebService {
 
     @Override
     public Response answer(Request request) throws IOException {
+        try {
+            return route(request);
+        } catch (RuntimeException e) {
+            throw UserErrors.forClient(e);
+        }
+    }
+
+    private Response route(Request request) throws IOException {
         return switch (request.method() + " " + String.join("/", request.path())) {
             case "GET v1/safetensors" -> download(request, false);
             case "GET v1/onnx" -> download(request, true);
@@ -102,7 +111,7 @@ public final class ModelFiles implements Extension, WebService {
                 permissions.snapshot(),
                 model,
                 VersionSelector.of(
-                        Optional.ofNullable(request.parameters().get("version")).map(Long::parseLong),
+                        Optional.ofNullable(request.parameters().get("version")).map(ModelFiles::versionNumber),
                         Optional.ofNullable(request.parameters().get("tag"))));
         Optional<Encoding> encoding =
                 permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
@@ -113,6 +122,14 @@ public final class ModelFiles implements Extension, WebService {
         return onnx
                 ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
                 : export.safetensors(encoding);
+    }
+
+    private static long versionNumber(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            throw invalid("The version must be a whole number");
+        }
     }
 
     private boolean predictsLogits(Model model, Version version) {

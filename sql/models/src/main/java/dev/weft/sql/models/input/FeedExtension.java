@@ -28,7 +28,7 @@ public final class FeedExtension implements Extension {
 
     public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
-        validator = new ClusterValidator(node, store, scorers, database);
+        validator = new ClusterValidator(node, store, scorers, database, feeds.numbering());
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningScan),
                 new TrainingBatchFunction(

@@ -126,7 +126,7 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public void requireSameRows(FrozenQuery source) {
-        if (source.portableMath()) {
+        if (source.mendedEngine()) {
             return;
         }
         for (InternalQueries.FunctionUse function : translated(() ->
@@ -134,7 +134,7 @@ final class SourceDatabase implements SourceEngine {
                 .functions()) {
             if (ONCE_OF_THE_PROCESSOR.matcher(function.name()).matches()) {
                 throw new FeedException(
-                        "An older release began this job, and its %s() gave other last digits, so the job's batches cannot be made again; its versions are kept, and a new TRAIN goes on from them"
+                        "An older release began this job, and its %s() gave other last digits, so the job's batches cannot be made again"
                                 .formatted(function.name()));
             }
         }

@@ -2,7 +2,9 @@ package dev.weft.sql.models.scoring;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.SourceStatements;
+import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.source.FrozenQuery;
@@ -10,12 +12,17 @@ import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** What the scoring functions need from the engine, which starts after they are made. */
 final class EngineServices {
     private static final int SOURCES_KEPT = 32;
 
     private final Cache<FrozenQuery, List<ColumnMetadata>> columns =
+            CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
+    private final Cache<FrozenQuery, Map<String, Set<ClientSetting>>> settings =
             CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
     private volatile InternalQueries queries;
     private volatile RowExpressions expressions;
@@ -35,7 +42,7 @@ final class EngineServices {
 
     /** The columns that a model's query had for one job, whatever has become of its tables. This works only on a gateway. */
     List<ColumnMetadata> columnsOf(TrainingRecipe recipe) {
-        FrozenQuery source = recipe.source().running(recipe.model().definition().source());
+        FrozenQuery source = sourceOf(recipe);
         List<ColumnMetadata> known = columns.getIfPresent(source);
         if (known == null) {
             known = queries.describe(SourceStatements.of(source, source.query().sql()))
@@ -43,6 +50,25 @@ final class EngineServices {
             columns.put(source, known);
         }
         return known;
+    }
+
+    /** Which of its author's settings each of those columns depends on, by its name in any case. */
+    Map<String, Set<ClientSetting>> settingsReadBy(TrainingRecipe recipe) {
+        FrozenQuery source = sourceOf(recipe);
+        Map<String, Set<ClientSetting>> known = settings.getIfPresent(source);
+        if (known == null) {
+            known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            Streams.forEachPair(
+                    columnsOf(recipe).stream().map(ColumnMetadata::getName),
+                    queries.settingsRead(SourceStatements.of(source, source.query().sql())).stream(),
+                    known::put);
+            settings.put(source, known);
+        }
+        return known;
+    }
+
+    private static FrozenQuery sourceOf(TrainingRecipe recipe) {
+        return recipe.source().running(recipe.model().definition().source());
     }
 
     RowExpressions expressions() {

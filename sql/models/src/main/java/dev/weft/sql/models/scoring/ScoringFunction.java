@@ -10,7 +10,9 @@ import dev.weft.sql.models.input.ModelArgument;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
+import dev.weft.sql.spi.function.SettingsCheckingHandle;
 import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.training.encoding.Feature;
@@ -22,6 +24,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
+import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.trino.spi.Page;
@@ -30,7 +33,6 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
-import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
@@ -38,7 +40,9 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -55,9 +59,16 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         FINAL
     }
 
-    interface ScoringHandle extends ConnectorTableFunctionHandle {
+    interface ScoringHandle extends SettingsCheckingHandle {
         /** The model and its version, as JSON. */
         String subject();
+
+        ScoringInput input();
+
+        @Override
+        default void checkSettings(Supplier<List<Set<ClientSetting>>> dependencies) {
+            input().authors().check(dependencies);
+        }
     }
 
     final Scorers scorers;
@@ -125,16 +136,9 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         return UserErrors.reported(() -> {
             Subject subject = subjectOf(transaction, arguments, accessControl, TableGuard.SCORES);
             TableArgument argument = (TableArgument) arguments.get(INPUT);
-            return analyze(
-                    subject,
-                    names -> ScoringInput.of(
-                            argument,
-                            subject.model(),
-                            names,
-                            () -> engine.columnsOf(Versions.recipeOf(
-                                    StatementScope.of(transaction).snapshot(), subject.model(), subject.version())),
-                            engine.expressions(),
-                            session.getStart()));
+            Supplier<TrainingRecipe> recipe = () ->
+                    Versions.recipeOf(StatementScope.of(transaction).snapshot(), subject.model(), subject.version());
+            return analyze(subject, names -> ScoringInput.of(argument, subject.model(), names, recipe, engine, session));
         });
     }
 

@@ -6,9 +6,11 @@ import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.model.Model;
+import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -30,22 +33,25 @@ import java.util.stream.IntStream;
  * @param conversion for a {@code TRANSFORM}, the select list that gives the columns that are read the types of the model's query
  * @param startMillis of the statement
  */
-public record ScoringInput(InputColumns read, InputColumns derived, String conversion, long startMillis) {
+public record ScoringInput(InputColumns read, InputColumns derived, String conversion, long startMillis, AuthorsSettings authors) {
     /**
      * @param names of the model's columns that the function needs
-     * @param trained the columns of the model's query
+     * @param recipe that made the version which scores
      */
     static ScoringInput of(
             TableArgument argument,
             Model model,
             List<String> names,
-            Supplier<List<ColumnMetadata>> trained,
-            RowExpressions expressions,
-            Instant start) {
+            Supplier<TrainingRecipe> recipe,
+            EngineServices engine,
+            ConnectorSession client) {
+        Instant start = client.getStart();
+        Function<List<String>, AuthorsSettings> authors = read ->
+                AuthorsSettings.against(client, model.definition(), read, () -> engine.settingsReadBy(recipe.get()));
         if (model.definition().transform().isEmpty()) {
             InputColumns columns = InputColumns.select(argument, names);
             requireNoOtherUnnamed(argument, columns);
-            return new ScoringInput(columns, columns, "", start.toEpochMilli());
+            return new ScoringInput(columns, columns, "", start.toEpochMilli(), authors.apply(names));
         }
         List<ColumnMetadata> all = Streams.mapWithIndex(
                         argument.getRowType().getFields().stream(),
@@ -53,13 +59,13 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
                                 new ColumnMetadata(field.getName().orElse("_col" + position), field.getType()))
                 .toList();
         Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        trained.get().forEach(column -> trainedTypes.put(column.getName(), column.getType()));
+        engine.columnsOf(recipe.get()).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
                 .map(column ->
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, model, names, expressions, start);
+            return transformed(conversions, model, names, engine.expressions(), start, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -84,7 +90,7 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
     }
 
     private static ScoringInput transformed(
-            List<InputConversion> all, Model model, List<String> names, RowExpressions expressions, Instant start) {
+            List<InputConversion> all, Model model, List<String> names, RowExpressions expressions, Instant start, Function<List<String>, AuthorsSettings> authors) {
         RowExpressions.Projection projection = expressions.compile(
                 model.definition().transform().orElseThrow(),
                 names,
@@ -95,9 +101,10 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
         // A table function has to read some column, even if all its expressions are constant.
         List<Integer> positions = projection.columnsRead().isEmpty() ? List.of(0) : projection.columnsRead();
         List<InputConversion> read = positions.stream().map(all::get).toList();
+        List<String> namesRead = read.stream().map(column -> column.given().getName()).toList();
         return new ScoringInput(
                 new InputColumns(
-                        read.stream().map(column -> column.given().getName()).toList(),
+                        namesRead,
                         read.stream().map(column -> column.given().getType()).toList(),
                         positions),
                 new InputColumns(
@@ -105,7 +112,7 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
                         projection.types(),
                         IntStream.range(0, names.size()).boxed().toList()),
                 read.stream().map(InputConversion::selectItem).collect(Collectors.joining(", ")),
-                start.toEpochMilli());
+                start.toEpochMilli(), authors.apply(namesRead));
     }
 
     /**

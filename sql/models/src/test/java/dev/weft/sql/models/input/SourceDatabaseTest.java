@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -28,22 +27,13 @@ final class SourceDatabaseTest {
             new SourceQuery("", "weft", "main", "ann"), Json.write(FrozenTables.NONE), List.of(), List.of(), 0);
 
     @Test
-    void aQueryOfAnOlderReleaseIsNotTakenUpIfItsFunctionsGiveOtherBitsNow() {
-        FrozenQuery older = Json.read(Json.write(TODAYS).replace(",\"portableMath\":true", ""), FrozenQuery.class);
+    void theBatchesOfAnOlderReleaseAreNotDrawnAgainIfItsFunctionsGiveOtherBitsNow() {
+        FrozenQuery older = Json.read(Json.write(TODAYS).replace(",\"mendedEngine\":true", ""), FrozenQuery.class);
         calling("sqrt").requireSameRows(older);
         calling("ln").requireSameRows(TODAYS);
         assertThatThrownBy(() -> calling("ln").requireSameRows(older))
                 .isInstanceOf(FeedException.class)
                 .hasMessageContaining("ln()");
-    }
-
-    /** The older release gave true for this condition where k is NULL. */
-    @Test
-    @KnownBug(value = "job-across-an-upgrade-mixes-mended-rows", failsWith = "Expecting code to raise a throwable")
-    void norIsOneWhoseRowsAMendedFaultOfTheEngineHasChanged() {
-        FrozenQuery mended = TODAYS.running(TODAYS.query().withSql("SELECT k IN (1, 2, NULL) AS x, y FROM t"));
-        FrozenQuery older = Json.read(Json.write(mended).replace(",\"portableMath\":true", ""), FrozenQuery.class);
-        assertThatThrownBy(() -> calling("sqrt").requireSameRows(older)).isInstanceOf(FeedException.class);
     }
 
     /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */

@@ -4,6 +4,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Set;
 
 /** Runs SQL on this gateway on behalf of the system itself. Failures are {@link TrinoException}s, as a client would see them. */
 public interface InternalQueries {
@@ -12,6 +13,9 @@ public interface InternalQueries {
 
     /** The same, but it fails once it has spent the budget. Analysis computes some expressions, and those may never end. */
     Description describe(InternalQuery query, CpuBudget budget);
+
+    /** Which of its settings the values of each column of a query depend on, in the columns' order. It does not run the query. */
+    List<Set<ClientSetting>> settingsRead(InternalQuery query);
 
     /** Plans a query without running it. */
     QueryEstimate estimate(InternalQuery query);

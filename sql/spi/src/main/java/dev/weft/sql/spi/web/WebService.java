@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * Answers HTTP requests under {@code /weft/NAME} on a gateway's client port, from users who have been authenticated as
- * for SQL. The client gets the message of any exception as plain text.
+ * for SQL. The client gets the message of any exception as plain text. The status is that of
+ * a mistake of the client if the exception is a {@link io.trino.spi.TrinoException} with the code of one.
  */
 public interface WebService {
     String name();

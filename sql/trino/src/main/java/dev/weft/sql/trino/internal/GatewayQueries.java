@@ -9,6 +9,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.CpuBudget;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -18,6 +19,7 @@ import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.plan.SettingsOfColumns;
 import dev.weft.sql.trino.preempt.CpuLimit;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
@@ -25,7 +27,10 @@ import io.trino.client.ClientCapabilities;
 import io.trino.client.ProtocolHeaders;
 import io.trino.client.direct.DirectTrinoClient;
 import io.trino.connector.CatalogHandle;
+import io.trino.cost.CachingTableStatsProvider;
+import io.trino.cost.CostCalculator;
 import io.trino.cost.PlanNodeStatsEstimate;
+import io.trino.cost.StatsCalculator;
 import io.trino.cost.StatsProvider;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
@@ -49,12 +54,16 @@ import io.trino.spi.security.SelectedRole;
 import io.trino.spi.session.ResourceEstimates;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
+import io.trino.sql.PlannerContext;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.AnalyzerFactory;
 import io.trino.sql.analyzer.QueryExplainerFactory;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.planner.LogicalPlanner;
 import io.trino.sql.planner.Plan;
+import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.plan.OutputNode;
+import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.tree.Query;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
@@ -89,14 +98,7 @@ public final class GatewayQueries implements InternalQueries {
     @Override
     public Description describe(InternalQuery query) {
         return inSession(query, (session, parsed) -> {
-            Analysis analysis = trino.getInstance(AnalyzerFactory.class)
-                    .createAnalyzer(
-                            session,
-                            List.of(),
-                            Map.of(),
-                            WarningCollector.NOOP,
-                            PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector())
-                    .analyze(parsed);
+            Analysis analysis = analyze(session, parsed);
             CatalogHandle catalog = trino.getInstance(Metadata.class)
                     .getCatalogHandle(session, WeftConnector.NAME)
                     .orElseThrow();
@@ -109,6 +111,36 @@ public final class GatewayQueries implements InternalQueries {
     @Override
     public Description describe(InternalQuery query, CpuBudget budget) {
         return CpuLimit.within(budget, () -> describe(query));
+    }
+
+    private Analysis analyze(Session session, Query query) {
+        return trino.getInstance(AnalyzerFactory.class)
+                .createAnalyzer(
+                        session,
+                        List.of(),
+                        Map.of(),
+                        WarningCollector.NOOP,
+                        PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector())
+                .analyze(query);
+    }
+
+    @Override
+    public List<Set<ClientSetting>> settingsRead(InternalQuery query) {
+        return inSession(query, (session, parsed) -> {
+            var planner = new LogicalPlanner(
+                    session,
+                    List.of(),
+                    new PlanNodeIdAllocator(),
+                    trino.getInstance(PlannerContext.class),
+                    trino.getInstance(StatsCalculator.class),
+                    trino.getInstance(CostCalculator.class),
+                    WarningCollector.NOOP,
+                    PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector(),
+                    new CachingTableStatsProvider(trino.getInstance(Metadata.class), session, () -> false));
+            Analysis analysis = analyze(session, parsed);
+            PlanNode plan = planner.planStatement(analysis, analysis.getStatement());
+            return SettingsOfColumns.of(plan, plan.getOutputSymbols(), session.getTimeZoneKey());
+        });
     }
 
     @Override

@@ -54,6 +54,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new WhenRepeatable(new RefuseNondeterminism()),
                 new WhenRepeatable(new MakeAggregatesExact(metadata)),
                 new WhenRepeatable(new OrderAggregateResults(twins)),
+                new CheckClientSettings(),
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),

@@ -14,6 +14,9 @@ import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.SignIn;
 import io.trino.server.HttpRequestSessionContextFactory;
 import io.trino.server.security.ResourceSecurity;
+import io.trino.spi.ErrorType;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.Identity;
 import jakarta.servlet.http.HttpServletRequest;
@@ -104,16 +107,24 @@ public final class WebResource {
             // Compression would drop the length, which is all that tells a client that a body broke off.
             return ok(response).encoding("identity").build();
         } catch (IOException | RuntimeException e) {
-            return Response.status(
-                            e instanceof AccessDeniedException
-                                    ? Response.Status.FORBIDDEN
-                                    : Response.Status.INTERNAL_SERVER_ERROR)
+            return Response.status(statusOf(e))
                     .entity(String.valueOf(e.getMessage()))
                     .type(TEXT_PLAIN)
                     .build();
         } finally {
             drain(body);
         }
+    }
+
+    private static Response.Status statusOf(Exception failure) {
+        return switch (failure) {
+            case AccessDeniedException _ -> Response.Status.FORBIDDEN;
+            case TrinoException coded when coded.getErrorCode().equals(StandardErrorCode.NOT_FOUND.toErrorCode()) ->
+                Response.Status.NOT_FOUND;
+            case TrinoException coded when coded.getErrorCode().getType() == ErrorType.USER_ERROR ->
+                Response.Status.BAD_REQUEST;
+            default -> Response.Status.INTERNAL_SERVER_ERROR;
+        };
     }
 
     /**

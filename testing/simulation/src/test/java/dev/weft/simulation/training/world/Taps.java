@@ -7,12 +7,14 @@ import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Stand-ins through which the simulation watches the real code, and spares it what is slow. */
@@ -44,9 +46,19 @@ public final class Taps {
     }
 
     public static Optional<String> whatIsLost(Version version, Store store) {
-        World.current().witness.probed(version.manifest(), false);
+        World.Witness witness = World.current().witness;
+        boolean ofResult = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .getCallerClass()
+                .equals(JobFinisher.class);
+        Consumer<Boolean> report = readable -> {
+            witness.probed(version.manifest(), readable);
+            if (ofResult) {
+                witness.probedResult(store, version.manifest(), readable);
+            }
+        };
+        report.accept(false);
         Optional<String> loss = DamageProbe.whatIsLost(version, store);
-        World.current().witness.probed(version.manifest(), loss.isEmpty());
+        report.accept(loss.isEmpty());
         return loss;
     }
 

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 
@@ -55,12 +56,7 @@ public final class ToyFeeds implements Feeds {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         Entry table = snapshot.get(TABLE).orElseThrow();
-        return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0);
-    }
-
-    @Override
-    public void requireSameRows(FrozenQuery source) {
-        // These rows are the same in every release.
+        return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0, !world.olderRelease);
     }
 
     @Override
@@ -166,7 +162,8 @@ public final class ToyFeeds implements Feeds {
                 if (!sources.containsKey(spool)) {
                     sources.put(spool, ToyFeeds.read(store, spool.index()));
                 }
-                into.set(0, 0, Arithmetic.batch(sources.get(spool), iteration));
+                boolean wrong = world.olderRelease && world.wrongBatchOfOlderRelease.equals(OptionalLong.of(iteration));
+                into.set(0, 0, Arithmetic.batch(sources.get(spool) + (wrong ? 1 : 0), iteration));
             }
 
             @Override

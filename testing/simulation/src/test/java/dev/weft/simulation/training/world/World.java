@@ -6,12 +6,14 @@ import dev.weft.simulation.machine.SimulatedWorld;
 import dev.weft.simulation.time.Scheduler;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
+import dev.weft.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,9 @@ public final class World extends SimulatedWorld {
         /** A node has begun to ask whether a version can be read, or has found that it can. */
         default void probed(FileRef manifest, boolean foundReadable) {}
 
+        /** The same, if the node with this store asks in order to end a job. */
+        default void probedResult(Store store, FileRef manifest, boolean foundReadable) {}
+
         /** A call that was sent at this time has been answered. */
         default void answered(Server caller, String calleeId, long sentAt) {}
     }
@@ -48,6 +53,12 @@ public final class World extends SimulatedWorld {
 
     /** Whether tiles have shapes but no values, so that a model of any size fits. */
     public boolean hollow;
+
+    /** Whether queries are frozen and read as by an older release. */
+    public boolean olderRelease;
+
+    /** The iteration for whose batch that release gives other rows. */
+    public OptionalLong wrongBatchOfOlderRelease = OptionalLong.empty();
 
     final Map<String, Gang> gangs = new HashMap<>();
     final Map<Address, Server> serversByAddress = new HashMap<>();
