@@ -48,8 +48,8 @@ public final class NodeMemory {
     /** Lends memory that no run holds. It waits for earlier loans to come back, but not for runs, which take hours. */
     public synchronized Optional<Loan> borrow(long bytes, Duration patience) throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
-        while (bytes > freeBytes()) {
-            if (bytes > freeBytes() + lentBytes || deadline - System.nanoTime() <= 0) {
+        while (bytes > lendableBytes()) {
+            if (bytes > lendableBytes() + lentBytes || deadline - System.nanoTime() <= 0) {
                 return Optional.empty();
             }
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
@@ -63,16 +63,24 @@ public final class NodeMemory {
         notifyAll();
     }
 
-    private long freeBytes() {
+    private long lendableBytes() {
         return budgetBytes
                 - lentBytes
                 - accounts.stream().mapToLong(Account::heldBytes).sum();
+    }
+
+    /** What runs can have. Loans are made from what has been set aside first. */
+    private long freeBytes() {
+        long setAside =
+                accounts.stream().mapToLong(account -> account.setAsideBytes).sum();
+        return lendableBytes() - Math.max(0, setAside - lentBytes);
     }
 
     /** What one run holds. */
     public final class Account implements AutoCloseable {
         private volatile long bookedBytes;
         private volatile long touchedBytes;
+        private volatile long setAsideBytes;
         private long rowBytes;
 
         private Account(long bookedBytes) {
@@ -101,6 +109,16 @@ public final class NodeMemory {
                 touchedBytes = allowed ? Math.max(touchedBytes, totalBytes) : touchedBytes;
                 return allowed;
             }
+        }
+
+        /** Keeps so much more from all runs, this one too, so that there is something to lend when its job needs a loan. */
+        public void setAsideForLoans(long bytes) {
+            setAsideBytes = bytes;
+        }
+
+        /** What no other run can have. */
+        public long claimedBytes() {
+            return heldBytes() + setAsideBytes;
         }
 
         public long heldBytes() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The iterations before the typical one, for which layouts are not priced. A node spills whatever they need beyond the plan, so it
@@ -45,7 +46,7 @@ record EarlyIterations(Program program, long firstIteration) {
             Map<Integer, List<Task>> byNode =
                     scheduler.next(frame).tasks().stream().collect(Collectors.groupingBy(Task::node));
             for (var node : byNode.entrySet()) {
-                long needed = (long) (WASTE * ViewBuffers.bytesOfLargestTask(node.getValue()));
+                long needed = (long) (WASTE * ViewBuffers.bytesOfLargestTask(node.getValue(), layout));
                 long budget = machines.get(layout.machines().get(node.getKey())).memoryBytes();
                 if (needed > budget) {
                     return Optional.of(new ModelTooLargeException(iteration, needed, budget));
@@ -59,20 +60,23 @@ record EarlyIterations(Program program, long firstIteration) {
     private long[] suspects(List<Machine> machines) {
         long smallestBudget =
                 machines.stream().mapToLong(Machine::memoryBytes).min().orElse(0);
-        long harmless = Math.max(
-                smallestBudget / HARMLESS_SHARE / Float.BYTES, elementsOfLargest(program.step(program.steadyFrom())));
+        long harmless = smallestBudget / HARMLESS_SHARE / Float.BYTES;
+        Step typical = program.step(program.steadyFrom());
         return LongStream.range(firstIteration, program.steadyFrom())
                 .limit(ITERATIONS_MAX)
                 .filter(iteration ->
                         iteration == firstIteration || program.step(iteration) != program.step(iteration - 1))
-                .filter(iteration -> elementsOfLargest(program.step(iteration)) > harmless)
+                .filter(iteration -> Stream.of(false, true)
+                        .anyMatch(batched -> elementsOfLargest(program.step(iteration), batched)
+                                > Math.max(harmless, elementsOfLargest(typical, batched))))
                 .toArray();
     }
 
-    private static long elementsOfLargest(Step step) {
+    /** @param batched whether to look at the matrices with a row for each example, or at the others */
+    private static long elementsOfLargest(Step step, boolean batched) {
         return step.operators().stream()
                 .map(Operator::shape)
-                .filter(shape -> !shape.batched())
+                .filter(shape -> shape.batched() == batched)
                 .map(Shape::whole)
                 .mapToLong(whole -> whole.elements())
                 .max()

@@ -4,6 +4,7 @@ import dev.weft.cluster.base.Heap;
 import dev.weft.executor.NodeMemory;
 import dev.weft.language.Operator;
 import dev.weft.language.Program;
+import dev.weft.language.ProgramException;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
@@ -12,6 +13,7 @@ import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.model.Loans;
+import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
@@ -76,11 +78,7 @@ public final class Scorer {
         this.logits = standardNetwork ? Optional.of(false) : Optional.empty();
         ForwardPass smallest = forward(CHUNK_ROWS_MIN);
         this.weights = weights.apply(smallest);
-        long rowsOfFreePass = PASS_BYTES_FREE * CHUNK_ROWS_MIN / smallest.exampleBytes();
-        chunkRows = Integer.highestOneBit(Math.clamp(
-                Math.min(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), rowsOfFreePass),
-                CHUNK_ROWS_MIN,
-                CHUNK_ROWS_MAX));
+        chunkRows = chunkRows(smallest);
         width = smallest.resultWidth();
         if (width > RESULT_WIDTH_MAX) {
             throw new ModelException(
@@ -90,6 +88,30 @@ public final class Scorer {
         briefRows = Math.min(
                 SLICE_ROWS_MAX,
                 Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), SLICE_RESULT_BYTES / Double.BYTES / width));
+    }
+
+    private static int chunkRows(ForwardPass smallest) {
+        long rowsOfFreePass = PASS_BYTES_FREE * CHUNK_ROWS_MIN / smallest.exampleBytes();
+        return Integer.highestOneBit(Math.clamp(
+                Math.min(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), rowsOfFreePass),
+                CHUNK_ROWS_MIN,
+                CHUNK_ROWS_MAX));
+    }
+
+    /** What a job's check of its held-out rows borrows from a node at a time, and what the job must therefore leave free there. */
+    public static long bytesBorrowedByChecksOf(Model model) {
+        if (model.options().validation().isEmpty()) {
+            return 0;
+        }
+        Program program = model.program();
+        try {
+            ForwardPass smallest = passOf(program, program.steadyFrom(), CHUNK_ROWS_MIN);
+            long bytes = passOf(program, program.steadyFrom(), chunkRows(smallest)).peakBytes();
+            return bytes <= PASS_BYTES_FREE ? 0 : bytes;
+        } catch (ModelException | ProgramException _) {
+            // Such a program cannot score at all, and the first check says why.
+            return 0;
+        }
     }
 
     /** How many rows to score at a time: enough to be efficient, and otherwise little work with a small result. */
@@ -214,10 +236,11 @@ public final class Scorer {
     }
 
     private ForwardPass forward(int rows) {
-        return byRows.computeIfAbsent(
-                rows,
-                _ -> new ForwardPass(program.scoring(version, rows)
-                        .orElseThrow(() -> ModelException.invalid(
-                                "The model's program has no PREDICT clause, so it cannot score"))));
+        return byRows.computeIfAbsent(rows, _ -> passOf(program, version, rows));
+    }
+
+    private static ForwardPass passOf(Program program, long version, int rows) {
+        return new ForwardPass(program.scoring(version, rows)
+                .orElseThrow(() -> ModelException.invalid("The model's program has no PREDICT clause, so it cannot score")));
     }
 }

@@ -172,6 +172,30 @@ final class ShortOfMemoryTest {
                 .isEqualTo(rehearsal.expected(-1));
     }
 
+    /** Only the first iteration has a matrix of 20,000 columns for each example. */
+    @Test
+    void anEarlyIterationWithWideExamplesRunsWithinAnyBudgetThatIsAccepted() throws IOException {
+        Program program = bind("""
+                w[0] AS (random_blocks(feature_width, 8, stream => 1)),
+                w[1] AS (w[0] + mean(tanh(matmul(features[1], random_blocks(feature_width, 20000, stream => 2))))),
+                w[i:2...] AS (0.9 * w[i-1]),
+                cost[i:1...] AS (mean(matmul(features[i], w[i-1]))) LOSS cost[i]""", 256, 2, 0);
+        Geometry geometry = Geometry.parse("nodes = 1");
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        List<Long> refused = new ArrayList<>();
+        for (long budget : List.of(8L << 20, 32L << 20, 64L << 20)) {
+            try {
+                Layout layout = Planner.planFrom(0, program, geometry, machines(1, budget), LinkCosts.LOOPBACK)
+                        .layout();
+                assertThat(rehearsal.run(layout, -1, 1, _ -> budget, scratch)).isEqualTo(rehearsal.expected(-1));
+            } catch (ModelTooLargeException e) {
+                assertThat(e).hasMessageContaining("one operation of iteration 1");
+                refused.add(budget);
+            }
+        }
+        assertThat(refused).contains(8L << 20).doesNotContain(64L << 20);
+    }
+
     @Test
     void anEarlyIterationThatCannotFitIsRefusedUnlessItIsPast() throws IOException {
         Program program = bind("""

@@ -1,11 +1,13 @@
 package dev.weft.planner.task;
 
+import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Rects;
 import dev.weft.tensor.Rect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** The memory behind one node's views: views of a value that overlap share a buffer. */
 public final class ViewBuffers {
@@ -45,14 +47,26 @@ public final class ViewBuffers {
 
     /** The most that one of a node's tasks needs in memory at once, which no spilling can lessen. It leaves out slices of the batch. */
     public static long bytesOfLargestTask(List<Task> tasksOfOneNode) {
+        return bytesOfLargestTask(
+                tasksOfOneNode, buffer -> buffer.granularity() == Granularity.ONCE ? buffer.rect().bytes() : 0);
+    }
+
+    /** The same, with one chunk of each buffer that holds slices of the batch. */
+    public static long bytesOfLargestTask(List<Task> tasksOfOneNode, Layout layout) {
+        return bytesOfLargestTask(tasksOfOneNode, buffer -> {
+            long rows = Math.min(buffer.rect().rows().length(), buffer.granularity().rows(layout));
+            return rows * buffer.rect().cols().length() * Float.BYTES;
+        });
+    }
+
+    private static long bytesOfLargestTask(List<Task> tasksOfOneNode, ToLongFunction<Buffer> bytes) {
         ViewBuffers buffers = new ViewBuffers(tasksOfOneNode);
         return tasksOfOneNode.stream()
                 .filter(task -> !(task.work() instanceof Work.Await || task.work() instanceof Work.RequestVectors))
                 .mapToLong(task -> task.views().stream()
                         .map(buffers::of)
                         .distinct()
-                        .filter(buffer -> buffer.granularity() == Granularity.ONCE)
-                        .mapToLong(buffer -> buffer.rect().bytes())
+                        .mapToLong(bytes)
                         .sum())
                 .max()
                 .orElse(0);

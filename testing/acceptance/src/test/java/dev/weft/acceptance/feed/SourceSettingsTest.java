@@ -147,6 +147,37 @@ final class SourceSettingsTest {
         }
     }
 
+    /** The models are created on rows that all differ, so each job must find out for itself that its own repeat. */
+    @Test
+    void repeatedSmallNumbersWithoutAnIdGiveTheSameBitsInAnyOrderAndForAnyClient() throws SQLException {
+        try (Sql abroad = LocalCluster.shared().connectToNewSchema("real_rows");
+                Sql home = LocalCluster.shared().connect(1)) {
+            TrinoConnection connection = abroad.connection().unwrap(TrinoConnection.class);
+            connection.setTimeZoneId("Asia/Tokyo");
+            connection.setLocale(Locale.GERMANY);
+            String rows = """
+                    SELECT n %% 3 * 3600 AS epoch, CAST(ARRAY[n %% 2, 16, 4, n %% 13] AS array(real)) AS counts, %s AS kg, n %% 7 < 2 AS y
+                    FROM TABLE(sequence(%s)) t(n)""";
+            Map.of("real_up", "1, 20000", "real_down", "20000, 1, -1").forEach((name, order) -> {
+                abroad.execute("CREATE TABLE %s AS %s".formatted(name, rows.formatted("n * 1e0", "1, 500")));
+                abroad.execute("""
+                        CREATE MODEL %1$s WITH (label = 'y', hidden = ARRAY[8], holdout = 0.2, holdout_rows = 500)
+                        AS SELECT format_datetime(from_unixtime(epoch), 'EEE HH') AS hour, counts, kg, y FROM %1$s""".formatted(name));
+                abroad.execute("DELETE FROM " + name);
+                abroad.execute("INSERT INTO %s %s".formatted(name, rows.formatted("0e0", order)));
+            });
+
+            abroad.execute("TRAIN MODEL real_up TO VERSION 20 WITH (nodes = 1)");
+            home.execute("TRAIN MODEL real_down TO VERSION 7 WITH (nodes = 2)");
+            home.execute("TRAIN MODEL real_down TO VERSION 20 WITH (nodes = 2)");
+
+            String result = "SELECT fingerprint, holdout_loss FROM %s.versions WHERE version = 20";
+            assertThat(abroad.rows(result.formatted("real_down")))
+                    .hasSize(1)
+                    .isEqualTo(abroad.rows(result.formatted("real_up")));
+        }
+    }
+
     /** The routines of x86 differ from these in the last bit of a few results in a hundred. */
     @Test
     void functionsGiveTheBitsOfThePortableRoutines() {

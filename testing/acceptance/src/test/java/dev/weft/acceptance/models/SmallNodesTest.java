@@ -137,6 +137,23 @@ final class SmallNodesTest {
         assertThat(fingerprint(small, "deep", 60)).isEqualTo(fingerprint(plenty, "deep", 60));
     }
 
+    /** The state would take nearly all of each node's memory, and PREDICT needs 40 MB for eight rows. */
+    @Test
+    void aJobLeavesRoomForTheChecksOfItsHeldOutRows() {
+        small.execute("""
+                CREATE MODEL checked WITH (label = 'price', task = 'regression', batch_size = 8, holdout = 0.1, holdout_rows = 8, validate_every = 1)
+                %s USING RECURSIVE
+                    s[0][k:1...36] AS (random_blocks(1000, 1000, stream => k)), s[i:1...][k:1...36] AS (0.9 * s[i-1][k]),
+                    cost[i:1...] AS (mean(features[i]) + mean(s[i-1][1])),
+                    guess[i:1...] AS (row_sums(pad_columns(features[i], 0, 1300000)))
+                LOSS cost[i] PREDICT guess[i]""".formatted(EXAMPLES));
+
+        small.execute("TRAIN MODEL checked TO VERSION 1 WITH (nodes = 3)");
+
+        assertThat(small.longValue("SELECT count(holdout_loss) FROM checked.history")).isEqualTo(1);
+        small.execute("DROP MODEL checked");
+    }
+
     private static JsonNode analyze(Sql sql, String train) throws IOException {
         return new ObjectMapper().readTree((String) sql.value("EXPLAIN ANALYZE (FORMAT JSON) " + train));
     }

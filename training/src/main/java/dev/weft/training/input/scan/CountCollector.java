@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.Repetition;
 import dev.weft.training.input.FeedException;
@@ -31,24 +32,35 @@ final class CountCollector implements ScanCollector {
     @Override
     public ScanLane open(List<SourceColumn> columns) {
         ExampleReader reader = new ExampleReader(count.encoding(), columns);
-        return rows -> {
-            long[] contents = RowHashes.ofEach(rows);
-            var ofPage = new Repetition();
-            for (int row = 0; row < rows.size(); row++) {
-                if (reader.isUsable(rows, row)) {
-                    usable.increment();
-                    ofPage.add(contents[row]);
-                    if (Arrays.binarySearch(count.suspects(), contents[row]) >= 0) {
-                        copies.merge(new Suspect(contents[row], reader.digest(rows, row)), 1L, Long::sum);
-                    }
-                }
+        var ofLane = new Repetition();
+        return new ScanLane() {
+            @Override
+            public void add(RowPage rows) {
+                count(rows, reader, ofLane);
             }
-            merge(ofPage);
-            if (copies.size() > count.suspects().length + SURPLUS_MAX) {
-                throw new FeedException(
-                        "Too many different rows of the model's source share a hash to be told apart; give the model an id");
+
+            @Override
+            public void finish() {
+                merge(ofLane);
             }
         };
+    }
+
+    private void count(RowPage rows, ExampleReader reader, Repetition ofLane) {
+        long[] contents = RowHashes.ofEach(rows);
+        for (int row = 0; row < rows.size(); row++) {
+            if (reader.isUsable(rows, row)) {
+                usable.increment();
+                ofLane.add(contents[row]);
+                if (Arrays.binarySearch(count.suspects(), contents[row]) >= 0) {
+                    copies.merge(new Suspect(contents[row], reader.digest(rows, row)), 1L, Long::sum);
+                }
+            }
+        }
+        if (copies.size() > count.suspects().length + SURPLUS_MAX) {
+            throw new FeedException(
+                    "Too many different rows of the model's source share a hash to be told apart; give the model an id");
+        }
     }
 
     private synchronized void merge(Repetition part) {

@@ -19,6 +19,7 @@ import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.scoring.Scorer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -105,7 +106,7 @@ public final class Agents implements AutoCloseable {
                 coreSpeedProbe.flops(),
                 threads,
                 memory.budgetBytes(),
-                ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::heldBytes)));
+                ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::claimedBytes)));
     }
 
     private synchronized boolean start(AttemptAssignment assignment, Program program) {
@@ -126,11 +127,13 @@ public final class Agents implements AutoCloseable {
                 .toList()
                 .indexOf(cluster.self().id());
         long needed = assignment.seats().get(self).memoryBytes();
-        long free = capacity().bytesFreeFor(run.job());
+        long forChecks = Scorer.bytesBorrowedByChecksOf(assignment.model());
+        long free = capacity().bytesFreeFor(run.job()) - forChecks;
         if (needed > free) {
             throw new ClusterException("other jobs have taken its memory");
         }
         NodeMemory.Account account = memory.open(needed);
+        account.setAsideForLoans(forChecks);
         RunSpec spec = new RunSpec(
                 run.toString(),
                 program,
