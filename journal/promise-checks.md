@@ -48,9 +48,3 @@ C9, G20, H1, H3, I1, J1 and J3 depend on timing, so their passing proves little.
 
 The suite failed twice on the way, apart from mistakes in new tests. Two planted bugs no longer fitted the code around them. And at a load of 200, the nodes of `GuardedClusterTest` were
 still starting after the three minutes that it allows; its limit is unchanged.
-
-### Seen, but not yet shown by a test
-
-Each of these was seen once or only read, and is the next thing to reproduce.
-
-- A job's own check of its held-out rows can be refused memory that the job itself holds, if the pass needs over 32 MB.

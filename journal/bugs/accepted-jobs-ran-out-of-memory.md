@@ -14,4 +14,4 @@
 
 **Cost.** Some programs are refused at a budget at which they would just have run. Lookups beyond a million entries read and sort their keys twice.
 
-**Second look.** Read. `EarlyIterations` leaves out matrices that have a row for each example, and iterations after the 10,000th, so such a job is still accepted and fails later by itself. We did not run the formula or the bags again.
+**Second look.** Read. `EarlyIterations` left out [matrices that have a row for each example](early-iteration-with-wide-examples-ran-out-of-memory.md), which is mended. It leaves out iterations after the 10,000th, so such a job is still accepted and fails later by itself. We did not run the formula or the bags again.

@@ -10,7 +10,7 @@
 
 **Cause.** The sample was the 4,096 lowest hashes of different rows.
 
-**Fix.** `RowSample` adds rows with a chance in proportion to their copies, counted in a sketch that does not depend on order, and weighs every row by its chance. Where hundreds of fairly common rows lie among very many single ones, their share is right on average, and off by several percent. The loss now counts `sample_weight`, as that of `evaluate` does. `RowSampleTest` tests the new class, and so was not run without the fix.
+**Fix.** `RowSample` adds rows with a chance in proportion to their copies, counted in a sketch that does not depend on order, and weighs every row by its chance. Where hundreds of fairly common rows lie among very many single ones, their share is right on average, and off by several percent. The loss now counts `sample_weight`, as that of `evaluate` does. `RowSampleTest` fails if only the lowest hashes are taken.
 
 **Cost.** Samples differ from those of earlier releases. A model with a `sample_weight` needs that column in the input. A partial result has up to 65,536 more counters.
 

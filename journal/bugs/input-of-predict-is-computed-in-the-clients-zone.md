@@ -14,5 +14,5 @@
 and a column that the model reads depends on it both in the model's query and in the input. A condition that only chooses rows, a column that is not read, an instant that only carries the zone, and a pattern of digits refuse nobody.
 Casts, `AT LOCAL`, `current_date`, windows, subqueries and lambdas were tried. Computing the input in the author's zone instead would have changed the client's own conditions and the columns that pass through.
 
-**Cost.** Where the plan does not tell, as for a function that the query defines, the column is taken to depend on the setting. Two names of one zone count as two zones. For a client with other settings, the model's query is planned once more for each job whose version is scored.
+**Cost.** Where the plan does not tell, as for a function that the query defines, the column is taken to depend on the setting. Two names of one zone count as two zones; two languages count as one if they write dates and numbers alike. For a client with other settings, the model's query is planned once more for each job whose version is scored.
 Nothing can tell in what zone a column was computed before it was stored in a table.

@@ -14,6 +14,6 @@
 **Fix.** Such a job first computes its latest version again, from the version that it started with, and goes on only if the fingerprint is the same. Its record then says so. Otherwise it fails, says why, and keeps its versions.
 The last interval alone would not have done, since one changed row of a large source leaves many batches as they were. This replaces the list of functions for jobs, and also covers vectors that shared a hash.
 If the version that the job started with is lost or no longer kept, which in 93ebad7 is usual, only the iterations since its oldest whole version are checked. If it has no such version, it fails.
-`training_batch` cannot be checked in this way: for an iteration of an older release it shows the batch of the right rows.
+The job that must fail is shown in the simulation, and the one that must go on also on the folders of both older releases. `training_batch` cannot be checked in this way: for an iteration of an older release it shows the batch of the right rows.
 
 **Cost.** A job that runs across the upgrade does its work so far twice, and a job with a time loses that much of it. `FrozenQuery` has `mendedEngine`, whose absence means an older release.

@@ -10,7 +10,7 @@
 
 **Cause.** The slicer was given the query that numbers the copies. Its estimates made it cut by `id % 5`, which it does not for the source alone, and one of those slices did not fit.
 
-**Fix.** The source is sliced as for any other scan, by one of the model's columns, and copies are numbered within each slice. The fault was seen on real nodes, where the model trains again, and a join in four slices gave the bits of its rows without slices. The test has a made-up engine, and was run only with the fix.
+**Fix.** The source is sliced as for any other scan, by one of the model's columns, and copies are numbered within each slice. The fault was seen on real nodes, where the model trains again, and a join in four slices gave the bits of its rows without slices. The test has a made-up engine, and fails if the slicer is given the numbered query.
 
 **Cost.** The `GROUP BY` that counts the copies is not sliced for its own sake, so a very large one spills.
 

@@ -10,7 +10,7 @@
 
 **Cause.** Headers were limited to 16 MB.
 
-**Fix.** The limit is the format's own, and the header's [memory is accounted for](header-of-an-import-ended-the-gateway.md). The test was not run without the fix.
+**Fix.** The limit is the format's own, and the header's [memory is accounted for](header-of-an-import-ended-the-gateway.md). The test fails with the old limit.
 
 **Cost.** None.
 

@@ -38,6 +38,7 @@ final class SourceSettingsTest {
             "latest", "hour(max(from_unixtime(epoch)) OVER (PARTITION BY y))",
             "same_day", "count(*) OVER (PARTITION BY date(from_unixtime(epoch)))",
             "mornings", "(SELECT count(*) FROM events WHERE hour(from_unixtime(epoch)) < 5)",
+            "tried", "hour(TRY(from_unixtime(epoch)))",
             "in_a_list", "transform(ARRAY[from_unixtime(epoch)], at -> hour(at))[1]");
 
     private static final Map<String, String> OF_THE_LANGUAGE = Map.of(
@@ -95,18 +96,21 @@ final class SourceSettingsTest {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("scoring_stored")) {
             TrinoConnection connection = sql.connection().unwrap(TrinoConnection.class);
             connection.setTimeZoneId("Asia/Tokyo");
+            connection.setLocale(Locale.US);
             sql.execute(EVENTS);
-            sql.execute("CREATE VIEW instants AS SELECT from_unixtime(epoch) AS at, epoch % 24 AS stored, y FROM events");
+            sql.execute("CREATE VIEW instants AS SELECT from_unixtime(epoch) AS at, epoch % 24 AS stored, date_format(day, '%a') AS weekday, y FROM events");
             sql.execute(
-                    "CREATE MODEL zone_of_transform WITH (label = 'y') TRANSFORM (hour(at) AS hour, stored, y) AS TABLE instants");
+                    "CREATE MODEL zone_of_transform WITH (label = 'y') TRANSFORM (hour(at) AS hour, stored, weekday, y) AS TABLE instants");
             sql.execute("TRAIN MODEL zone_of_transform TO VERSION 1");
 
             connection.setTimeZoneId("UTC");
+            // It writes the weekdays as the author's language does.
+            connection.setLocale(Locale.ENGLISH);
             String scored = "SELECT count(*) FROM TABLE(predict('zone_of_transform', TABLE(%s)))";
             assertThatThrownBy(() -> sql.value(scored.formatted("instants")))
                     .hasMessageContaining("Column 'at' of the input depends on your time zone");
             assertThat(sql.longValue(scored.formatted(
-                            "SELECT at AT TIME ZONE 'Asia/Tokyo' AS at, hour(at) AS stored FROM instants")))
+                            "SELECT at AT TIME ZONE 'Asia/Tokyo' AS at, hour(at) AS stored, weekday FROM instants")))
                     .isEqualTo(2000);
         }
     }

@@ -3,6 +3,7 @@ package dev.weft.training.job.layout;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.model.Model;
+import dev.weft.training.scoring.Scorer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.Set;
  */
 public final class AttemptLayout {
     final Model model;
+    final long bytesForChecks;
     final Balancer balancer;
     final SpeedObservations observations;
     private final IterationLog iterationLog;
@@ -27,6 +29,7 @@ public final class AttemptLayout {
             long fromVersion) {
         this.iterationLog = new IterationLog(nodeAssignment.workers().size(), fromVersion);
         this.model = model;
+        this.bytesForChecks = Scorer.bytesBorrowedByChecksOf(model);
         this.balancer = balancer;
         this.observations = new SpeedObservations(nodeAssignment);
         this.considered = considered;

@@ -197,11 +197,10 @@ public final class ClusterPlanner {
         return present.repaysAnAttempt((1 - (double) present.workers().size() / nodes) * secondsLeft);
     }
 
-    /** What each of a job's nodes can spare for it now, in the order of their places. */
-    List<Long> bytesFree(Job job, List<NodeProcessId> workers) {
+    /** What each of a job's nodes can spare for it now, beside the memory of its checks, in the order of their places. */
+    List<Long> bytesFree(Job job, List<NodeProcessId> workers, long forChecks) {
         Map<NodeProcessId, Long> free = new HashMap<>();
         candidates().forEach(candidate -> free.put(candidate.worker, candidate.capacity.bytesFreeFor(job.id())));
-        long forChecks = Scorer.bytesBorrowedByChecksOf(job.recipe().orElseThrow().model());
         return workers.stream().map(worker -> Math.max(0, free.getOrDefault(worker, 0L) - forChecks)).toList();
     }
 

@@ -11,10 +11,13 @@ import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.SourceQuery;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
+import java.text.DateFormatSymbols;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -47,10 +50,21 @@ public record AuthorsSettings(String timeZone, String language, boolean transfor
             return new AuthorsSettings(author.timeZone(), author.language(), transforms, List.of());
         }
         Map<String, Set<ClientSetting>> trained = ofQuery.get();
+        if (trained.values().stream().anyMatch(column -> column.contains(LANGUAGE))
+                && writeAlike(client.getLocale(), Locale.forLanguageTag(author.language()))) {
+            differing.remove(LANGUAGE);
+        }
         List<Column> columns = read.stream()
                 .map(name -> new Column(name, among(differing, trained.getOrDefault(name, Set.of()), transforms)))
                 .toList();
         return new AuthorsSettings(author.timeZone(), author.language(), transforms, columns);
+    }
+
+    /** Whether two languages have the same words for dates and the same signs for numbers, as {@code en} and {@code en-US} do. */
+    private static boolean writeAlike(Locale one, Locale other) {
+        Function<Locale, String> number = language -> String.format(language, "%,.1f", -1234567.5);
+        return number.apply(one).equals(number.apply(other))
+                && DateFormatSymbols.getInstance(one).equals(DateFormatSymbols.getInstance(other));
     }
 
     /** @param ofInput finds what each column that is read depends on */

@@ -92,7 +92,10 @@ public final class SettingsOfColumns {
             }
             case GroupIdNode sets -> sets.getGroupingColumns().forEach(this::noteCopy);
             case UnnestNode unnest ->
-                unnest.getMappings().forEach(of -> note(of.getOutputs(), ofAll(List.of(of.getInput()))));
+                unnest.getMappings().forEach(array -> {
+                    note(array.getOutputs(), ofAll(List.of(array.getInput())));
+                    ofRows.addAll(ofOrder(List.of(array.getInput())));
+                });
             case SetOperationNode operation -> {
                 operation.getSymbolMapping().forEach(this::noteCopy);
                 if (!(operation instanceof UnionNode)) {

@@ -17,11 +17,11 @@ import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
-import io.trino.sql.ir.Bind;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.Lambda;
 import io.trino.sql.ir.Let;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.Symbol;
@@ -107,7 +107,7 @@ record SettingsOfExpressions(TimeZoneKey zone, SetMultimap<Symbol, ClientSetting
                 call.arguments().stream().anyMatch(operand -> operand.type().equals(INTERVAL_YEAR_MONTH));
             case Call call -> !isCallOf(call, IGNORE_AN_ATTACHED_ZONE);
             case Cast cast -> !(cast.type() instanceof TimestampWithTimeZoneType);
-            case Bind _ -> true;
+            case Lambda _ -> true;
             default -> false;
         };
     }

@@ -1,0 +1,16 @@
+# A job failed at its first check of the held-out rows, for want of memory that it held itself
+
+- **Area:** models
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `SmallNodesTest.aJobLeavesRoomForTheChecksOfItsHeldOutRows`
+
+**How it showed.** On nodes with 100 MB for training, a job whose `PREDICT` takes 40 MB failed with "jobs or other requests hold its memory; try again when they have ended". No other job ran, so it would have failed every time.
+
+**Cause.** A pass of over 32 MB is borrowed from what no job holds, and the job was laid out over all that was free.
+
+**Fix.** The job is planned for that much less on each node, and its account sets the rest aside, so that no run can take it but a loan can. If the job does not fit beside its checks, `TRAIN` says so at once.
+A check that is dealt to a node on which the job has no part can still find that node filled by other jobs, and then fails with that message, which is then true.
+
+**Cost.** Such a job has less memory to train in, and may spill more or be refused.
