@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 270, 262 are fixed and 8 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 274, 269 are fixed and 5 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -138,13 +138,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
-| WRONG | [A holdout keeps the copies of a row together if rows begin to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | **open** |
+| WRONG | [A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | fixed |
 | WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
 | WRONG | [`feature_importance` sampled different values instead of rows](importance-sampled-values-instead-of-rows.md) | F5 | fixed |
-| WRONG | [A client in another zone or language than a model's author scores the model's own view with other values, and is not refused](input-of-predict-is-computed-in-the-clients-zone.md) |  | **open** |
+| WRONG | [A client in another zone or language than a model's author scored the model's own view with other values, and was not refused](input-of-predict-is-computed-in-the-clients-zone.md) |  | fixed |
 | WRONG | [Logits that happened to sum to 1 were returned as probabilities](logits-that-summed-to-one-were-not-normalised.md) | F6 | fixed |
 | WRONG | [When early stopping's best version was lost, the overfitted one was published without a word](lost-best-version-was-passed-over.md) | C10 | fixed |
 | WRONG | [Probabilities got a softmax if they summed to 1 only for rows that can occur](made-up-rows-took-probabilities-for-logits.md) |  | fixed |
+| WRONG | [A holdout took all copies of one common row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
@@ -158,9 +159,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
 | PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
+| PROMISE | [A job whose first iterations had far wider examples than the later ones was accepted, and then ran out of memory](early-iteration-with-wide-examples-ran-out-of-memory.md) |  | fixed |
 | PROMISE | [After an early stop, a new `weight_decay` did not start training again](early-stop-ignored-weight-decay.md) | C5 | fixed |
+| PROMISE | [An export of a model that does not exist was answered with HTTP 500](export-of-a-missing-model-answered-500.md) |  | fixed |
 | PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
-| PROMISE | [A job that runs across the upgrade goes on without a word if a mended fault of the SQL engine changes its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | **open** |
+| PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
+| PROMISE | [A job failed at its first check of the held-out rows, for want of memory that it held itself](job-held-the-memory-of-its-own-check.md) |  | fixed |
 | PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
 | PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
 | PROMISE | [A lost version could not be computed again once today's query no longer ran](no-recomputing-once-the-source-was-gone.md) | C16 | fixed |

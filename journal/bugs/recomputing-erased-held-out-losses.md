@@ -10,7 +10,7 @@
 
 **Cause.** The version got the history of the replay, which makes no checks.
 
-**Fix.** It keeps its own history, timings included, unless that is lost too. Without the fixes the test fails earlier, for its dropped source, so it was not seen to fail for this reason.
+**Fix.** It keeps its own history, timings included, unless that is lost too. The test fails if the version is given the history of the replay.
 
 **Cost.** None.
 

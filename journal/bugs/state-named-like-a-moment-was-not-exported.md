@@ -10,7 +10,7 @@
 
 **Cause.** Only the end of the name was looked at.
 
-**Fix.** `Model.optimizerState` names exactly what the optimizer keeps for the tables after `OVER`, and files and tables go by that. `w_moment2` under `momentum` was tried too. Only the script was seen to fail without the fix.
+**Fix.** `Model.optimizerState` names exactly what the optimizer keeps for the tables after `OVER`, and files and tables go by that. `w_moment2` under `momentum` was tried too. Both tests were seen to fail without the fix.
 
 **Cost.** A file of such a model from an older release lacks a tensor, and is refused.
 

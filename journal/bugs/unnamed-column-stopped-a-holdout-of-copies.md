@@ -10,7 +10,7 @@
 
 **Cause.** The query that numbers the copies named the source's columns, and one had no name.
 
-**Fix.** It names them by position first, as the query of a slice does. The fault was seen with that statement, and the script was run only with the fix.
+**Fix.** It names them by position first, as the query of a slice does. The script fails with that message without the fix.
 
 **Cost.** Such a source is analysed once more for each scan.
 

@@ -73,17 +73,7 @@ public record Encoding(
 
     public Encoding holdingOut(Optional<Holdout> split, Copies rule) {
         return new Encoding(
-                features,
-                target,
-                id,
-                rows,
-                skippedRows,
-                storedRows,
-                split,
-                exampleBytes,
-                reports,
-                sampleWeight,
-                rule);
+                features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports, sampleWeight, rule);
     }
 
     /** Whether some copies of a row may be held out while the others are trained on. */

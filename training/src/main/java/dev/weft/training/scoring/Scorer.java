@@ -106,7 +106,8 @@ public final class Scorer {
         Program program = model.program();
         try {
             ForwardPass smallest = passOf(program, program.steadyFrom(), CHUNK_ROWS_MIN);
-            long bytes = passOf(program, program.steadyFrom(), chunkRows(smallest)).peakBytes();
+            long bytes =
+                    passOf(program, program.steadyFrom(), chunkRows(smallest)).peakBytes();
             return bytes <= PASS_BYTES_FREE ? 0 : bytes;
         } catch (ModelException | ProgramException _) {
             // Such a program cannot score at all, and the first check says why.
@@ -241,6 +242,7 @@ public final class Scorer {
 
     private static ForwardPass passOf(Program program, long version, int rows) {
         return new ForwardPass(program.scoring(version, rows)
-                .orElseThrow(() -> ModelException.invalid("The model's program has no PREDICT clause, so it cannot score")));
+                .orElseThrow(
+                        () -> ModelException.invalid("The model's program has no PREDICT clause, so it cannot score")));
     }
 }

@@ -48,13 +48,16 @@ public final class ViewBuffers {
     /** The most that one of a node's tasks needs in memory at once, which no spilling can lessen. It leaves out slices of the batch. */
     public static long bytesOfLargestTask(List<Task> tasksOfOneNode) {
         return bytesOfLargestTask(
-                tasksOfOneNode, buffer -> buffer.granularity() == Granularity.ONCE ? buffer.rect().bytes() : 0);
+                tasksOfOneNode,
+                buffer ->
+                        buffer.granularity() == Granularity.ONCE ? buffer.rect().bytes() : 0);
     }
 
     /** The same, with one chunk of each buffer that holds slices of the batch. */
     public static long bytesOfLargestTask(List<Task> tasksOfOneNode, Layout layout) {
         return bytesOfLargestTask(tasksOfOneNode, buffer -> {
-            long rows = Math.min(buffer.rect().rows().length(), buffer.granularity().rows(layout));
+            long rows =
+                    Math.min(buffer.rect().rows().length(), buffer.granularity().rows(layout));
             return rows * buffer.rect().cols().length() * Float.BYTES;
         });
     }

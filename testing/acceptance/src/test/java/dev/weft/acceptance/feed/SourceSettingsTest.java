@@ -72,20 +72,30 @@ final class SourceSettingsTest {
             connection.setTimeZoneId("UTC");
             connection.setLocale(Locale.US);
             for (String function : List.of("predict", "evaluate", "feature_importance")) {
-                assertThatThrownBy(() ->
-                                sql.rows("SELECT * FROM TABLE(%s('zone_of_view', TABLE(features)))".formatted(function)))
+                assertThatThrownBy(() -> sql.rows(
+                                "SELECT * FROM TABLE(%s('zone_of_view', TABLE(features)))".formatted(function)))
                         .hasMessageContaining("depends on your");
             }
             UnaryOperator<String> computing = computed -> scores.formatted("SELECT %s FROM prepared"
                     .formatted(features.keySet().stream()
                             .map(name -> name.equals(computed) ? features.get(name) + " AS " + name : name)
                             .collect(joining(", "))));
-            Map.of("time zone, and the model learned it in Asia/Tokyo", OF_THE_ZONE, "language, and the model learned it in de-DE", OF_THE_LANGUAGE)
-                    .forEach((reason, dependent) -> dependent.keySet().forEach(name -> assertThatThrownBy(() -> sql.value(computing.apply(name)))
-                            .hasMessageContaining("Column '%s' of the input depends on your %s", name, reason)));
+            Map.of(
+                            "time zone, and the model learned it in Asia/Tokyo",
+                            OF_THE_ZONE,
+                            "language, and the model learned it in de-DE",
+                            OF_THE_LANGUAGE)
+                    .forEach((reason, dependent) -> dependent
+                            .keySet()
+                            .forEach(name -> assertThatThrownBy(() -> sql.value(computing.apply(name)))
+                                    .hasMessageContaining(
+                                            "Column '%s' of the input depends on your %s", name, reason)));
 
-            String indifferent = "SELECT %s, %s, hour(now()) AS not_read FROM prepared WHERE day < current_date + INTERVAL '999' YEAR"
-                    .formatted(String.join(", ", Sets.difference(features.keySet(), OF_NEITHER.keySet())), selecting(OF_NEITHER));
+            String indifferent =
+                    "SELECT %s, %s, hour(now()) AS not_read FROM prepared WHERE day < current_date + INTERVAL '999' YEAR"
+                            .formatted(
+                                    String.join(", ", Sets.difference(features.keySet(), OF_NEITHER.keySet())),
+                                    selecting(OF_NEITHER));
             assertThat(sql.value(scores.formatted(indifferent))).isEqualTo(ofTheAuthor);
         }
     }
@@ -98,7 +108,8 @@ final class SourceSettingsTest {
             connection.setTimeZoneId("Asia/Tokyo");
             connection.setLocale(Locale.US);
             sql.execute(EVENTS);
-            sql.execute("CREATE VIEW instants AS SELECT from_unixtime(epoch) AS at, epoch % 24 AS stored, date_format(day, '%a') AS weekday, y FROM events");
+            sql.execute(
+                    "CREATE VIEW instants AS SELECT from_unixtime(epoch) AS at, epoch % 24 AS stored, date_format(day, '%a') AS weekday, y FROM events");
             sql.execute(
                     "CREATE MODEL zone_of_transform WITH (label = 'y') TRANSFORM (hour(at) AS hour, stored, weekday, y) AS TABLE instants");
             sql.execute("TRAIN MODEL zone_of_transform TO VERSION 1");

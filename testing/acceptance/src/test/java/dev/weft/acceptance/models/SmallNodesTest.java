@@ -150,7 +150,8 @@ final class SmallNodesTest {
 
         small.execute("TRAIN MODEL checked TO VERSION 1 WITH (nodes = 3)");
 
-        assertThat(small.longValue("SELECT count(holdout_loss) FROM checked.history")).isEqualTo(1);
+        assertThat(small.longValue("SELECT count(holdout_loss) FROM checked.history"))
+                .isEqualTo(1);
         small.execute("DROP MODEL checked");
     }
 

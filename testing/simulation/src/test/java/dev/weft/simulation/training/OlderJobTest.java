@@ -29,7 +29,8 @@ final class OlderJobTest {
 
     @Test
     void itGoesOnToTheBitsOfItsDefinitionIfItsRowsAreTheSame() {
-        String undisturbed = new Cluster().train(0, _ -> {}).version().orElseThrow().fingerprint();
+        String undisturbed =
+                new Cluster().train(0, _ -> {}).version().orElseThrow().fingerprint();
         for (long start : List.of(0L, 10L)) {
             Job.Ending ending = new Cluster().train(start, Cluster::upgrade);
             assertThat(ending.error()).isEmpty();

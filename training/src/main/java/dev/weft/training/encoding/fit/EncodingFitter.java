@@ -94,7 +94,9 @@ public final class EncodingFitter {
                 exampleBytes,
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
-                profile.repeatsRows() || willRepeatRows() ? Encoding.Copies.NUMBERED : Encoding.Copies.NUMBERED_IF_COMMON);
+                profile.repeatsRows() || willRepeatRows()
+                        ? Encoding.Copies.NUMBERED
+                        : Encoding.Copies.NUMBERED_IF_COMMON);
     }
 
     /** Whether a source that is still too small to show repeats has only the kinds of column in which they come as it grows. */

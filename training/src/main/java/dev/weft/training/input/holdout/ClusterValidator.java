@@ -85,7 +85,8 @@ public final class ClusterValidator implements Validator {
     private final SourceEngine sourceEngine;
     private final CopyNumbering numbering;
 
-    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, CopyNumbering numbering) {
+    public ClusterValidator(
+            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, CopyNumbering numbering) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;

@@ -73,6 +73,7 @@ final class CountCollector implements ScanCollector {
                 usable.sum(),
                 copies.entrySet().stream()
                         .map(row -> new RepeatedRows.Tally(row.getKey().content, row.getKey().digest, row.getValue()))
-                        .toList(), repetition));
+                        .toList(),
+                repetition));
     }
 }

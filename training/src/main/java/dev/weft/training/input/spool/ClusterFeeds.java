@@ -133,8 +133,13 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, SourceScan.Payload payload) {
-        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, () -> encodingOfScans(spec), payload), () -> (int)
-                node.membership().alive().stream().filter(Member::takesWork).count());
+        return new SpooledFeed(
+                store,
+                spec,
+                new SourceSampler(node, sourceEngine, sizes, spec, () -> encodingOfScans(spec), payload),
+                () -> (int) node.membership().alive().stream()
+                        .filter(Member::takesWork)
+                        .count());
     }
 
     /** Without a share, it does not matter to training whether copies are numbered. */

@@ -48,7 +48,12 @@ final class SourceSampler {
 
     /** @param encodingOfScans gives the spec's encoding once its rule for copies is settled, which may take a scan */
     SourceSampler(
-            ClusterNode node, SourceEngine sourceEngine, SourceSizes sizes, FeedSpec spec, Supplier<Encoding> encodingOfScans, SourceScan.Payload payload) {
+            ClusterNode node,
+            SourceEngine sourceEngine,
+            SourceSizes sizes,
+            FeedSpec spec,
+            Supplier<Encoding> encodingOfScans,
+            SourceScan.Payload payload) {
         this.node = node;
         this.sourceEngine = sourceEngine;
         this.sizes = sizes;
@@ -151,8 +156,8 @@ final class SourceSampler {
         long[] suspects = RepeatFinder.suspects(shuffle(), census);
         var totals = new RepeatedRows.Totals();
         if (suspects.length > 0) {
-            try (ScanResult scanResult =
-                    ScanResult.of(node, sourceEngine, spec.source(), new SourceScan.Count(encodingOfScans.get(), suspects))) {
+            try (ScanResult scanResult = ScanResult.of(
+                    node, sourceEngine, spec.source(), new SourceScan.Count(encodingOfScans.get(), suspects))) {
                 scanResult.forEachReport(
                         CountResult.class, (_, counted) -> counted.suspects().forEach(totals::add));
             }

@@ -94,7 +94,8 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
                 .filter(version -> version.number() >= recipe.after() && version.number() < latest)
                 .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
                 .findFirst()
-                .orElseThrow(() -> Jobs.cannotContinueOlderWork("no version is left from which its work could be checked"));
+                .orElseThrow(
+                        () -> Jobs.cannotContinueOlderWork("no version is left from which its work could be checked"));
         return new ResumePoint(recipe, Optional.of(oldest), from, Optional.empty());
     }
 

@@ -121,7 +121,9 @@ final class VersionCommitter {
         for (int round = 1; round <= ROUNDS_MAX; round++) {
             cluster.membership().probeMajority(snapshot);
             Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
-            if (cluster.catalog().commit(transactionFor(snapshot, commit, version, lease)).committed()) {
+            if (cluster.catalog()
+                    .commit(transactionFor(snapshot, commit, version, lease))
+                    .committed()) {
                 return;
             }
             snapshot = cluster.catalog().snapshot();

@@ -118,14 +118,19 @@ public final class ClusterPlanner {
         try {
             PlanningWatchdog.patiently(PlanningWatchdog.STATEMENT_TIME_MAX, () -> {
                 Planner.requireFitFrom(
-                        nextIteration(model), model.program(), geometryOf(model, nodes), besideChecks(model, machines(0)), costs());
+                        nextIteration(model),
+                        model.program(),
+                        geometryOf(model, nodes),
+                        besideChecks(model, machines(0)),
+                        costs());
                 return model;
             });
         } catch (ModelTooLargeException e) {
             long forChecks = Scorer.bytesBorrowedByChecksOf(model);
             String beside = forChecks == 0
                     ? ""
-                    : "; that is what is left beside the %d MB in which each node scores the held-out rows".formatted(forChecks >> 20);
+                    : "; that is what is left beside the %d MB in which each node scores the held-out rows"
+                            .formatted(forChecks >> 20);
             throw new ModelException(ModelException.Reason.TOO_LARGE, e.getMessage() + beside);
         }
     }
@@ -201,14 +206,17 @@ public final class ClusterPlanner {
     List<Long> bytesFree(Job job, List<NodeProcessId> workers, long forChecks) {
         Map<NodeProcessId, Long> free = new HashMap<>();
         candidates().forEach(candidate -> free.put(candidate.worker, candidate.capacity.bytesFreeFor(job.id())));
-        return workers.stream().map(worker -> Math.max(0, free.getOrDefault(worker, 0L) - forChecks)).toList();
+        return workers.stream()
+                .map(worker -> Math.max(0, free.getOrDefault(worker, 0L) - forChecks))
+                .toList();
     }
 
     /** The machines without the memory that the checks of a model's held-out rows need on each. */
     private static List<Machine> besideChecks(Model model, List<Machine> machines) {
         long forChecks = Scorer.bytesBorrowedByChecksOf(model);
         return machines.stream()
-                .map(machine -> new Machine(machine.flops(), machine.cores(), Math.max(0, machine.memoryBytes() - forChecks)))
+                .map(machine ->
+                        new Machine(machine.flops(), machine.cores(), Math.max(0, machine.memoryBytes() - forChecks)))
                 .toList();
     }
 
@@ -233,7 +241,8 @@ public final class ClusterPlanner {
         if (candidates.isEmpty()) {
             return Optional.empty();
         }
-        List<Machine> machines = besideChecks(model, machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id())));
+        List<Machine> machines =
+                besideChecks(model, machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id())));
         LinkCosts costs = costs();
         Plan plan;
         try {

@@ -137,7 +137,12 @@ public final class LayoutController {
         NodeAssignment present = attemptLayout.assignment();
         return attemptLayout
                 .balancer
-                .propose(present, forecast, clusterPlanner.bytesFree(job, present.workers(), attemptLayout.bytesForChecks), secondsLeft, now)
+                .propose(
+                        present,
+                        forecast,
+                        clusterPlanner.bytesFree(job, present.workers(), attemptLayout.bytesForChecks),
+                        secondsLeft,
+                        now)
                 .map(proposal -> {
                     if (proposal.live()) {
                         attemptLayout.observations.retiled(proposal.assignment());

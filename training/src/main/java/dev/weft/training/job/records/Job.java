@@ -103,7 +103,8 @@ public record Job(
 
     Job withOlderWorkAccepted() {
         TrainingRecipe older = recipe.orElseThrow();
-        var accepted = new TrainingRecipe(older.after(), older.model(), older.source().ofMendedEngine());
+        var accepted =
+                new TrainingRecipe(older.after(), older.model(), older.source().ofMendedEngine());
         return new Job(id, terms, attempt, stopping, Optional.of(accepted), ending);
     }
 

@@ -194,7 +194,8 @@ public final class Jobs {
 
     public static ModelException cannotContinueOlderWork(String reason) {
         return ModelException.invalid(
-                "An older release began this job, and %s; its versions are kept, and a new TRAIN goes on from them", reason);
+                "An older release began this job, and %s; its versions are kept, and a new TRAIN goes on from them",
+                reason);
     }
 
     private static Transaction.Builder guarded(Snapshot snapshot, RunId run, Version version, Lease lease) {

@@ -60,7 +60,10 @@ final class EngineServices {
             known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             Streams.forEachPair(
                     columnsOf(recipe).stream().map(ColumnMetadata::getName),
-                    queries.settingsRead(SourceStatements.of(source, source.query().sql())).stream(),
+                    queries
+                            .settingsRead(
+                                    SourceStatements.of(source, source.query().sql()))
+                            .stream(),
                     known::put);
             settings.put(source, known);
         }

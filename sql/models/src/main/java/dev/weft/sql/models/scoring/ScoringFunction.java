@@ -138,7 +138,8 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             TableArgument argument = (TableArgument) arguments.get(INPUT);
             Supplier<TrainingRecipe> recipe = () ->
                     Versions.recipeOf(StatementScope.of(transaction).snapshot(), subject.model(), subject.version());
-            return analyze(subject, names -> ScoringInput.of(argument, subject.model(), names, recipe, engine, session));
+            return analyze(
+                    subject, names -> ScoringInput.of(argument, subject.model(), names, recipe, engine, session));
         });
     }
 

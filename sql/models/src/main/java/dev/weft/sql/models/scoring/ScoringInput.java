@@ -33,7 +33,8 @@ import java.util.stream.IntStream;
  * @param conversion for a {@code TRANSFORM}, the select list that gives the columns that are read the types of the model's query
  * @param startMillis of the statement
  */
-public record ScoringInput(InputColumns read, InputColumns derived, String conversion, long startMillis, AuthorsSettings authors) {
+public record ScoringInput(
+        InputColumns read, InputColumns derived, String conversion, long startMillis, AuthorsSettings authors) {
     /**
      * @param names of the model's columns that the function needs
      * @param recipe that made the version which scores
@@ -90,7 +91,12 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
     }
 
     private static ScoringInput transformed(
-            List<InputConversion> all, Model model, List<String> names, RowExpressions expressions, Instant start, Function<List<String>, AuthorsSettings> authors) {
+            List<InputConversion> all,
+            Model model,
+            List<String> names,
+            RowExpressions expressions,
+            Instant start,
+            Function<List<String>, AuthorsSettings> authors) {
         RowExpressions.Projection projection = expressions.compile(
                 model.definition().transform().orElseThrow(),
                 names,
@@ -101,7 +107,8 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
         // A table function has to read some column, even if all its expressions are constant.
         List<Integer> positions = projection.columnsRead().isEmpty() ? List.of(0) : projection.columnsRead();
         List<InputConversion> read = positions.stream().map(all::get).toList();
-        List<String> namesRead = read.stream().map(column -> column.given().getName()).toList();
+        List<String> namesRead =
+                read.stream().map(column -> column.given().getName()).toList();
         return new ScoringInput(
                 new InputColumns(
                         namesRead,
@@ -112,7 +119,8 @@ public record ScoringInput(InputColumns read, InputColumns derived, String conve
                         projection.types(),
                         IntStream.range(0, names.size()).boxed().toList()),
                 read.stream().map(InputConversion::selectItem).collect(Collectors.joining(", ")),
-                start.toEpochMilli(), authors.apply(namesRead));
+                start.toEpochMilli(),
+                authors.apply(namesRead));
     }
 
     /**

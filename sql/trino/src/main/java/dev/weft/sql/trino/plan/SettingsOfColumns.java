@@ -159,7 +159,8 @@ public final class SettingsOfColumns {
     /** An aggregate or a window function gives an instant its argument's zone, and reads no zone of one otherwise. */
     private void noteSummary(Symbol column, Set<Symbol> arguments, Set<ClientSetting> ofRows) {
         ofValues.putAll(column, ofRows);
-        ofValues.putAll(column, SettingsOfExpressions.holdsAZone(column.type()) ? ofAll(arguments) : ofOrder(arguments));
+        ofValues.putAll(
+                column, SettingsOfExpressions.holdsAZone(column.type()) ? ofAll(arguments) : ofOrder(arguments));
     }
 
     private void noteCopy(Symbol column, Symbol original) {

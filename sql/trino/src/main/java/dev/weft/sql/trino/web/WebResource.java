@@ -119,10 +119,10 @@ public final class WebResource {
     private static Response.Status statusOf(Exception failure) {
         return switch (failure) {
             case AccessDeniedException _ -> Response.Status.FORBIDDEN;
-            case TrinoException coded when coded.getErrorCode().equals(StandardErrorCode.NOT_FOUND.toErrorCode()) ->
-                Response.Status.NOT_FOUND;
-            case TrinoException coded when coded.getErrorCode().getType() == ErrorType.USER_ERROR ->
-                Response.Status.BAD_REQUEST;
+            case TrinoException coded
+            when coded.getErrorCode().equals(StandardErrorCode.NOT_FOUND.toErrorCode()) -> Response.Status.NOT_FOUND;
+            case TrinoException coded
+            when coded.getErrorCode().getType() == ErrorType.USER_ERROR -> Response.Status.BAD_REQUEST;
             default -> Response.Status.INTERNAL_SERVER_ERROR;
         };
     }
