@@ -63,3 +63,8 @@ FROM pairs ORDER BY id;
 > id | neither | unknown | matched
 > 2 | false | NULL | true
 > 3 | false | NULL | false
+
+-- NaN takes no branch of a simple CASE, not even its own.
+SELECT CASE nan() WHEN nan() THEN 'own' WHEN x THEN 'other' ELSE 'none' END AS branch FROM UNNEST(ARRAY[1e0]) u(x);
+> branch
+> none

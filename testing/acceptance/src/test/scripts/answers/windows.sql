@@ -20,3 +20,34 @@ SELECT sum(whole) OVER (ORDER BY id) AS total FROM t ORDER BY id LIMIT 2;
 > 4000000000000000002
 SELECT min(total) FROM (SELECT sum(1000000000000000000) OVER (ORDER BY id) AS total FROM t);
 > ERROR: The sum of a window overflows a bigint; cast its values to decimal(38)
+
+-- A range of times ends at midnight, and does not wrap round.
+SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND INTERVAL '1' HOUR FOLLOWING) AS ahead,
+    count(*) OVER (ORDER BY t RANGE INTERVAL '1' HOUR PRECEDING) AS behind,
+    count(*) OVER (ORDER BY t DESC RANGE BETWEEN INTERVAL '10' MINUTE FOLLOWING AND INTERVAL '2' DAY FOLLOWING) AS earlier
+FROM (VALUES TIME '00:00:00', TIME '00:30:00', TIME '12:00:00', TIME '23:30:00', TIME '23:50:00', NULL) x(t) ORDER BY t;
+> ahead | behind | earlier
+> 2 | 1 | 0
+> 1 | 2 | 1
+> 1 | 1 | 2
+> 2 | 1 | 3
+> 1 | 2 | 4
+> 1 | 1 | 1
+SELECT count(*) OVER (ORDER BY t RANGE BETWEEN INTERVAL '1' HOUR PRECEDING AND INTERVAL '1' HOUR FOLLOWING) AS near
+FROM (VALUES TIME '00:10:00+00:00', TIME '02:40:00+02:00', TIME '00:30:00+01:00') x(t) ORDER BY t;
+> near
+> 2
+> 2
+> 1
+
+-- Only NaN is within a range of NaN, wherever it is sorted.
+SELECT d, count(*) OVER (ORDER BY d NULLS FIRST RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS rising,
+    count(*) OVER (ORDER BY d DESC NULLS FIRST RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS falling
+FROM (VALUES nan(), nan(), 1, 2, 5, NULL) x(d) ORDER BY d;
+> d | rising | falling
+> 1.0 | 2 | 2
+> 2.0 | 2 | 2
+> 5.0 | 1 | 1
+> NaN | 2 | 2
+> NaN | 2 | 2
+> NULL | 1 | 1

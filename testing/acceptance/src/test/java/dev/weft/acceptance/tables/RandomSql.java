@@ -269,14 +269,17 @@ final class RandomSql {
         Column first = pick(kept);
         String partly = "ORDER BY " + first.name() + direction(first);
         String sum = pick("sum(%s)", "min(%s)", GREATEST_NUMBER, "count(%s)").formatted(value);
-        String frame = "ROWS BETWEEN %s AND %s"
+        String frame = "BETWEEN %s AND %s"
                 .formatted(
                         pick("UNBOUNDED PRECEDING", "2 PRECEDING", "1 PRECEDING", "CURRENT ROW"),
                         pick("CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"));
+        boolean isNumber = List.of(Type.BIGINT, Type.DOUBLE, Type.DECIMAL).contains(first.type());
         String call = oneOf(
                 () -> "%s OVER (%s %s)".formatted(pick("rank()", "dense_rank()", sum), partition, partly),
                 () -> "%s OVER (%s)".formatted(sum, partition),
-                () -> "%s OVER (%s %s %s)"
+                () -> "%s OVER (%s %s %s %s)"
+                        .formatted(sum, partition, partly, isNumber ? pick("RANGE", "GROUPS") : "GROUPS", frame),
+                () -> "%s OVER (%s %s ROWS %s)"
                         .formatted(
                                 pick(sum, "first_value(" + value + ")", "last_value(" + value + ")"),
                                 partition,

@@ -94,6 +94,18 @@ public final class ExpressionMends {
                 : original.invoke(rule, expression, session, symbols, bindings);
     }
 
+    /** The same for a simple CASE, whose branch is taken if it names the operand. */
+    @Mend("sql/ir/optimizer/rule/RemoveRedundantMatchClauses.apply")
+    public static Object keepBranchOfOwnValue(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        return expression instanceof Match match
+                        && (Equality.hasNaN(match.operand().type())
+                                || Equality.canBeUnknown(match.operand().type()))
+                ? Optional.empty()
+                : original.invoke(rule, expression, session, symbols, bindings);
+    }
+
     /** A short list is compiled to a switch on the bits of any type that is held in a {@code long}. */
     @Mend("sql/gen/InCodeGenerator.checkSwitchGenerationCase")
     public static Object compareListByValue(MethodHandle original, Type type, List<Expression> list) throws Throwable {

@@ -4,6 +4,7 @@ import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
+import dev.weft.sql.trino.mend.RangeFrames;
 import dev.weft.sql.trino.mend.SubqueryComparisons;
 import dev.weft.sql.trino.nodes.WorkerWait;
 import io.trino.metadata.Metadata;
@@ -55,6 +56,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new WhenRepeatable(new MakeAggregatesExact(metadata)),
                 new WhenRepeatable(new OrderAggregateResults(twins)),
                 new CheckClientSettings(),
+                new RangeFrames(metadata),
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),
