@@ -12,11 +12,12 @@ logs=$build/test-logs
 # Each module is a part, and so is each package of the acceptance tests. A part runs its classes in one JVM and in the order of their
 # names, so the same classes share a cluster in the same order in every run. An acceptance test that is named here is a part by itself.
 # The parts that are named here start first, and are listed from the longest on. The others take under a minute.
-long_parts=(HostileClientsTest acceptance-commands acceptance-tables acceptance-programs acceptance-models AttachedCatalogsTest PromisesTest LoadTest
-    GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-security acceptance-analysts testing-simulation acceptance-feed DurabilityTest
-    acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest OtherPeoplesFilesTest cluster acceptance-documents StuckWorkTest
-    ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest
-    TroubledNodesTest FeedFaultsTest SmallNodesTest MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
+long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest acceptance-feed acceptance-models PromisesTest
+    cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security
+    acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
+    OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
+    acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
+    MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
 slow_unit_tests=(FailedStepsTest GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
