@@ -14,4 +14,4 @@
 
 **Cost.** One round of questions to the holders at the end of each job. A timed job whose result is out of reach ends up to ten minutes late.
 
-**Second look.** Read, and the simulation's referee now excuses such a job only if it had to end and its result was probed in vain. It lets a job without a holdout publish only if its gateway's last probe of the result succeeded.
+**Second look.** Read, and the simulation's referee now excuses such a job only if it had to end and its result was probed in vain. It lets a job without a holdout publish only if its gateway's last probe of the result succeeded, and caught a finisher that was made to ignore a failed one.

@@ -14,7 +14,6 @@ import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Stand-ins through which the simulation watches the real code, and spares it what is slow. */
@@ -50,16 +49,18 @@ public final class Taps {
         boolean ofResult = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
                 .getCallerClass()
                 .equals(JobFinisher.class);
-        Consumer<Boolean> report = readable -> {
+        witness.probed(version.manifest(), false);
+        boolean readable = false;
+        try {
+            Optional<String> loss = DamageProbe.whatIsLost(version, store);
+            readable = loss.isEmpty();
             witness.probed(version.manifest(), readable);
+            return loss;
+        } finally {
             if (ofResult) {
                 witness.probedResult(store, version.manifest(), readable);
             }
-        };
-        report.accept(false);
-        Optional<String> loss = DamageProbe.whatIsLost(version, store);
-        report.accept(loss.isEmpty());
-        return loss;
+        }
     }
 
     public static void info(Logger unused, String format, Object... arguments) {

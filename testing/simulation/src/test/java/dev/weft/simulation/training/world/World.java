@@ -35,7 +35,7 @@ public final class World extends SimulatedWorld {
         /** A node has begun to ask whether a version can be read, or has found that it can. */
         default void probed(FileRef manifest, boolean foundReadable) {}
 
-        /** The same, if the node with this store asks in order to end a job. */
+        /** The node with this store has finished asking that, in order to end a job. */
         default void probedResult(Store store, FileRef manifest, boolean foundReadable) {}
 
         /** A call that was sent at this time has been answered. */
