@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.SafeOperations;
 import dev.weft.sql.spi.Overlay;
+import io.airlift.slice.Slice;
 import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableProperties;
@@ -12,6 +13,8 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableMetadata;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -90,8 +93,8 @@ final class FolderChanges {
             if (CREATIONS.contains(method.getName())) {
                 TableFolder home = checkCanCreate((ConnectorTableMetadata) arguments[1]);
                 unfinished.set(new Creation(home, ((ConnectorSession) arguments[0]).getQueryId()));
-            } else if (method.getName().equals("finishCreateTable") && unfinished.getAndSet(null) == null) {
-                throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended");
+            } else if (method.getName().equals("finishCreateTable")) {
+                prepareCommit((Collection<?>) arguments[2]);
             } else if (CHANGES_TO_A_TABLE.contains(method.getName())) {
                 Stream.of(arguments)
                         .filter(IcebergTableHandle.class::isInstance)
@@ -105,8 +108,26 @@ final class FolderChanges {
     void abandon() {
         Creation creation = unfinished.getAndSet(null);
         if (creation != null) {
-            creation.home().deleteDataOf(creation.query());
+            creation.home().deleteDataOf(creation.query(), List.of());
         }
+    }
+
+    /**
+     * Deletes what earlier attempts of a creation have written, which a program that reads every file would take for rows.
+     *
+     * @param fragments describe the files of the attempt that has succeeded
+     */
+    private void prepareCommit(Collection<?> fragments) {
+        Creation creation = unfinished.getAndSet(null);
+        if (creation == null) {
+            throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended");
+        }
+        creation.home()
+                .deleteDataOf(
+                        creation.query(),
+                        fragments.stream()
+                                .map(fragment -> ((Slice) fragment).toStringUtf8())
+                                .toList());
     }
 
     private TableFolder checkCanCreate(ConnectorTableMetadata table) {

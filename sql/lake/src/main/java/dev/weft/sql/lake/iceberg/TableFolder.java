@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -190,13 +191,24 @@ record TableFolder(LakeFolder catalog, Location location) {
         });
     }
 
-    /** A file that stays harms no table, so a failure is only logged. */
-    void deleteDataOf(String query) {
+    /**
+     * Deletes the files that a statement has written. One that stays harms no table, so a failure is only logged.
+     *
+     * @param kept texts that name the files to leave
+     */
+    void deleteDataOf(String query, List<String> kept) {
+        Pattern name = Pattern.compile(Pattern.quote(query) + "-[0-9a-f-]{36}");
+        Set<String> keptNames = kept.stream()
+                .flatMap(text -> name.matcher(text).results())
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
         try {
             catalog.files()
                     .deleteFiles(filesOfIcebergWriters().stream()
                             .map(FileEntry::location)
-                            .filter(file -> file.fileName().contains(query + "-"))
+                            .filter(file -> name.matcher(file.fileName())
+                                    .results()
+                                    .anyMatch(found -> !keptNames.contains(found.group())))
                             .toList());
         } catch (IOException | TrinoException e) {
             Logger.get(TableFolder.class).warn("Cannot delete unfinished files in %s: %s", location, e.getMessage());
