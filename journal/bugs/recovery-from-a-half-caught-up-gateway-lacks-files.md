@@ -18,7 +18,7 @@ The cousin was a gateway that becomes abreast and dies before its first heartbea
 
 Two other ways were weighed. Keeping every file while a gateway is down would let a job's checkpoints fill the disks. Sending a fresh image in place of entries fails for a leader that has just restarted, which cannot apply its log until that very follower has it.
 
-The first test of this bug copied another gateway's log into the folder, which no real catch-up does, and which leaves no copy to go back to. It was replaced by one that withholds a real leader's last entries. That one checks which catalog is recovered, and `RecoveryTest` checks that such a catalog finds its files.
+The first test of this bug copied another gateway's log into the folder, which no real catch-up does, and which leaves no copy to go back to. It was replaced by one that withholds a real leader's last entries. That one fails without the kept folder. It checks which catalog is recovered, and `RecoveryTest` checks that such a catalog finds its files.
 
 **Cost.** Such a recovery gives up the part that had arrived, which stays in `cluster/abandoned-*`. A follower that is behind makes some links, a copy of up to 2 MB and a few syncs first. A leader's messages carry its last commit, in eight more bytes.
 Nothing is collected while the log of a gateway grows that does not otherwise answer.

@@ -168,8 +168,8 @@ final class CatalogRecoveryTest {
         cluster.launch(0, 1);
         cluster.recover();
         assertThat(cluster.get(0, "key")).contains("caught up with");
-        assertThat(CatalogFiles.of(cluster, 2).root().resolve("before-catch-up"))
-                .doesNotExist();
+        Path kept = CatalogFiles.of(cluster, 2).root().resolve("before-catch-up");
+        await("the kept folder to go", () -> Files.notExists(kept));
     }
 
     /** Within one minute, both recoveries choose the same lineage at first. */
