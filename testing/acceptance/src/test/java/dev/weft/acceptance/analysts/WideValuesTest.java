@@ -47,6 +47,16 @@ final class WideValuesTest {
                 .containsExactly(200_000L);
     }
 
+    /** The rows share their text until they are sent on, when it comes to a gigabyte. */
+    @ParameterizedTest
+    @ValueSource(strings = {"cardinality(array_agg(body ORDER BY n))", "length(lag(body) OVER (ORDER BY n))"})
+    void aLongTextThatIsSpreadOverManyRowsFailsOnlyItsStatement(String value) {
+        sql.execute("CREATE TABLE IF NOT EXISTS thousand AS SELECT 1000 AS size");
+        assertThatThrownBy(() -> sql.rows("""
+                        SELECT %s FROM (SELECT size, lpad('', 1000 * size, 'x') body FROM thousand),
+                        UNNEST(sequence(1, size)) t(n)""".formatted(value))).hasMessageContaining("memory limit");
+    }
+
     /** The vectors of 512 rows' keys come to 800 MB, though training met only a few of them. */
     @Test
     void largeBagsOfKeysAreScoredInPiecesWithTheSameBits() {
