@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,9 @@ public final class HeapGuard {
     private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
     private static final long CLEARING_SECONDS_MAX = 2;
     private static final long RECHECK_MILLIS = 20;
+
+    /** The JVM throws the same class for want of threads or of direct buffers, which is no query's fault. */
+    private static final Pattern WANT_OF_HEAP = Pattern.compile("heap space|array (size|length)");
 
     private record Suspect(QueryId query, List<SplitAllocation> splits, long bytes) {
         boolean ofClient() {
@@ -84,7 +88,7 @@ public final class HeapGuard {
     }
 
     public SplitAllocation watch(TaskId task, boolean ofClient) {
-        SplitAllocation split = new SplitAllocation(task, ofClient);
+        SplitAllocation split = new SplitAllocation(this, task, ofClient);
         splits.add(split);
         return split;
     }
@@ -116,8 +120,33 @@ public final class HeapGuard {
         check(SplitAllocation.CURRENT.isBound() ? Optional.of(SplitAllocation.CURRENT.get()) : Optional.empty());
     }
 
+    /** Makes one large allocation for a task, or throws if that is the task which must go. */
+    public static <T> T ifThereIsRoom(Supplier<T> allocation) {
+        if (!SplitAllocation.isInTurn()) {
+            // A task that is being closed still sends what it has, though nobody may be left to read it.
+            if (Heap.isFull()) {
+                throw crowdedOut();
+            }
+            return allocation.get();
+        }
+        SplitAllocation.CURRENT.get().guard().check();
+        return allocation.get();
+    }
+
+    /** Turns a split's want of heap into the error for its query. The original stays with it, as a suppressed one. */
+    public static Throwable explained(Throwable failure) {
+        if (!SplitAllocation.isInTurn()
+                || !(failure instanceof OutOfMemoryError)
+                || !WANT_OF_HEAP.matcher(String.valueOf(failure.getMessage())).find()) {
+            return failure;
+        }
+        TrinoException refusal = SplitAllocation.CURRENT.get().guard().refusal();
+        refusal.addSuppressed(failure);
+        return refusal;
+    }
+
     /**
-     * The same for a thread that plans a query or a task, and has allocated so much for it. No account holds that memory, and
+     * Does as {@link #check} does, for a thread that plans a query or a task, and has allocated so much for it. No account holds that memory, and
      * most of it is usually garbage, so it is blamed only if the running queries have counted too little to explain the heap.
      */
     public void checkPlanning(long allocatedBytes) {

@@ -20,6 +20,7 @@ public final class SplitAllocation {
         }
     }
 
+    private final HeapGuard guard;
     private final TaskId task;
     private final boolean ofClient;
     private volatile Turn turn;
@@ -27,7 +28,8 @@ public final class SplitAllocation {
     private volatile RuntimeException verdict;
     private volatile Runnable afterTurn = () -> {};
 
-    SplitAllocation(TaskId task, boolean ofClient) {
+    SplitAllocation(HeapGuard guard, TaskId task, boolean ofClient) {
+        this.guard = guard;
         this.task = task;
         this.ofClient = ofClient;
     }
@@ -58,6 +60,10 @@ public final class SplitAllocation {
         if (turn == null) {
             action.run();
         }
+    }
+
+    HeapGuard guard() {
+        return guard;
     }
 
     TaskId task() {

@@ -39,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The tasks that this gateway has placed. Those of a node that died are failed at once, so that their queries restart. */
 @Singleton
@@ -126,7 +127,9 @@ public final class RunningTasks implements RemoteTaskFactory {
 
     /** Training repeats a query that failed, and must not send it again to a node whose heap had no room for it. */
     private void learnFrom(Address host, ExecutionFailureInfo failure, boolean ofSystem) {
-        if (ofSystem && failure.type().equals(OutOfMemoryError.class.getName())) {
+        boolean outOfMemory = Stream.concat(Stream.of(failure), failure.suppressed().stream())
+                .anyMatch(thrown -> OutOfMemoryError.class.getName().equals(thrown.type()));
+        if (ofSystem && outOfMemory) {
             nodes.noteBrokenLink(nodes.self(), host);
         } else {
             noteBrokenLink(host, failure);

@@ -1,0 +1,40 @@
+package dev.weft.sql.trino.mend;
+
+import dev.weft.sql.trino.heap.HeapGuard;
+import io.airlift.slice.Slice;
+import io.trino.execution.buffer.PageSerializer;
+import io.trino.execution.buffer.PageSplitterUtil;
+import io.trino.spi.Page;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings the large allocations of the engine's own operators before the {@link HeapGuard}. */
+public final class HeapMends {
+    /** The size of Trino's own pieces. */
+    private static final long PIECE_BYTES = 2 << 20;
+
+    private HeapMends() {}
+
+    /**
+     * Trino cuts a large page into pieces, and copies them all before it counts any. A value that the page's rows share is
+     * copied for each piece, so a page that takes a megabyte can come to gigabytes.
+     */
+    @Mend("execution/buffer/PageSplitterUtil.splitAndSerializePage")
+    public static List<?> piecesOf(MethodHandle original, Page page, PageSerializer serializer) throws Throwable {
+        if (page.getSizeInBytes() <= PIECE_BYTES) {
+            return (List<?>) original.invoke(page, serializer);
+        }
+        List<Slice> copies = new ArrayList<>();
+        for (Page piece : PageSplitterUtil.splitPage(page, PIECE_BYTES)) {
+            copies.add(HeapGuard.ifThereIsRoom(() -> serializer.serialize(piece)));
+        }
+        return copies;
+    }
+
+    /** An operator that asks for one huge array fails with the JVM's error, which says neither what to do nor whose fault it is. */
+    @Mend("operator/DriverContext.failed")
+    public static void failed(MethodHandle original, Object driver, Throwable cause) throws Throwable {
+        original.invoke(driver, HeapGuard.explained(cause));
+    }
+}
