@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 277, 272 are fixed and 5 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 279, 274 are fixed and 5 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -272,6 +272,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`FOR INTERVAL` was ignored while a job waited for its source](interval-was-ignored-while-a-job-waited.md) | C2 | fixed |
 | HANG | [A job whose encoding or source was lost never ended, and its reason was overwritten](job-on-a-lost-encoding-never-ended.md) | H11 | fixed |
 | HANG | [A message of over 1 GB counted as a broken link, and was sent again for ever](large-message-was-taken-for-a-broken-link.md) | I5 | fixed |
+| HANG | [A job whose scan asked an operator for one huge array was stalled for ever](one-huge-array-kept-a-job-stalled.md) |  | fixed |
 | HANG | [One schedule that counted its source held up all the others](one-schedule-held-up-all-others.md) | C3, G16 | fixed |
 | HANG | [A check of held-out rows that was always refused made the job train the same iterations for ever](refused-check-was-retrained-for-ever.md) | C13 | fixed |
 | HANG | [A schedule whose refusal came as an error of the cluster tried again for ever, and said nothing](schedule-retried-without-a-word.md) | C15 | fixed |
@@ -307,6 +308,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [Two requests with a thousand compressed prepared statements each ended a gateway](prepared-statements-ended-the-gateway.md) | G2 | fixed |
 | CRASH | [Restoring a version again and again filled every gateway's heap](restores-filled-the-gateways-heaps.md) | C8 | fixed |
 | CRASH | [Scoring rows with large bags of keys ended nodes, also in the held-out check of an ordinary `TRAIN`](scoring-bags-ended-nodes.md) | F9 | fixed |
+| CRASH | [A long value that many rows shared ended the node that sent them on](shared-long-value-ended-a-node.md) |  | fixed |
 | CRASH | [One `GROUP BY` with an aggregate whose state is large from the start ended every node](states-of-aggregates-ended-nodes.md) | G18 | fixed |
 | CRASH | [The losses of uncommitted iterations filled the leading gateway's heap](uncommitted-losses-filled-the-leader.md) | C17 | fixed |
 | HANG | [One `GROUP BY` left G1's heap without a free region, and the node neither answered nor ended](heap-without-free-regions-hung-the-node.md) |  | fixed |

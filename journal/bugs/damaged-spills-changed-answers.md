@@ -10,7 +10,7 @@
 
 **Cause.** Trino's spill files have no checksums, and are never synced.
 
-**Fix.** `CheckedSpiller` hands each page to Trino's spiller as one binary value, and keeps its checksum in memory. A page that differs or is missing fails the query, and a job then repeats its scan. The test damages real spill files. It was not run without the fix.
+**Fix.** `CheckedSpiller` hands each page to Trino's spiller as one binary value, and keeps its checksum in memory. A page that differs or is missing fails the query, and a job then repeats its scan. The test damages real spill files. With Trino's spiller alone, both kinds of damage went unnoticed, and the test failed.
 
 **Cost.** One more copy of each spilled page on its way out and on its way back, and a checksum. Not measured.
 

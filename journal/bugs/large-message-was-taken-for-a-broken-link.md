@@ -10,7 +10,7 @@
 
 **Cause.** The receiver took a length of over 1 GB for a damaged header, and the sender knew of no limit.
 
-**Fix.** Both ends share one limit, the 2 GB that a buffer can hold. The sender refuses more, for keys and for blocks alike, with a message that says what to change. That is no fault of the cluster, so it fails the job in its third attempt. No job with a message of over 2 GB was run. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** Both ends share one limit, the 2 GB that a buffer can hold. The sender refuses more, for keys and for blocks alike, with a message that says what to change. That is no fault of the cluster, so it fails the job in its third attempt. No job with a message of over 2 GB was run. Both tests failed with the receiver's old limit and no check at the sender. The reproduction fails on ad0d0f4c.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The refusal came from another node, and so counted as a fault of the cluster. Failed commits were never counted.
 
-**Fix.** `Diagnosis` judges another node's failure by what was thrown there, so the job fails at once with the refusal. The cousins, any other failure that recurs in a commit, an opening or a node's start, [fail it the fifth time](failing-source-was-scanned-for-ever.md). `CREATE MODEL` does not check the limit itself. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** `Diagnosis` judges another node's failure by what was thrown there, so the job fails at once with the refusal. The cousins, any other failure that recurs in a commit, an opening or a node's start, [fail it the fifth time](failing-source-was-scanned-for-ever.md). `CREATE MODEL` does not check the limit itself. `DiagnosisTest` failed when another node's failure was not judged by its type, and `JobEndingTest` when suspect failures were not counted. The reproduction fails on ad0d0f4c.
 
 **Cost.** None.
 

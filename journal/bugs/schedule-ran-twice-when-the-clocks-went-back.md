@@ -10,7 +10,7 @@
 
 **Cause.** The library was left to deal with the change of the clocks.
 
-**Fix.** The library now sees local times only. A time that comes twice counts the first time, and one that never comes counts at the jump. The test walks through a year in four zones, with changes of half an hour, of two hours and at midnight. It replaces one that expected no run in spring. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** The library now sees local times only. A time that comes twice counts the first time, and one that never comes counts at the jump. The test walks through a year in four zones, with changes of half an hour, of two hours and at midnight. It replaces one that expected no run in spring. With the old class, four of the six tests failed: with a second run in autumn, and none in spring. The reproduction fails on ad0d0f4c.
 
 **Cost.** A schedule for every minute or hour rests during the hour that is repeated.
 

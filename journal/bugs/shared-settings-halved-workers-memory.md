@@ -10,7 +10,7 @@
 
 **Cause.** The launcher gave a dedicated gateway's heap to every node with that option, though only a gateway heeds it.
 
-**Fix.** With that option, the launcher first asks the program whether this node is among the gateways. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** With that option, the launcher first asks the program whether this node is among the gateways. On ad0d0f4c the test fails, for the worker's heap, and so does the reproduction.
 
 **Cost.** A node with that option starts one more short-lived JVM.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The program was bound on the virtual thread of the call, which kept the node's only carrier thread for seconds.
 
-**Fix.** `BackgroundStarts` starts a run on a thread of its own, and the call answers within two seconds that the node is still starting. The driver counts that as a sign of life. A failed early scan is logged. The cousin, the sorting of a segment of sampled rows, has left its virtual thread too. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** `BackgroundStarts` starts a run on a thread of its own, and the call answers within two seconds that the node is still starting. The driver counts that as a sign of life. A failed early scan is logged. The cousin, the sorting of a segment of sampled rows, has left its virtual thread too. `BackgroundStartsTest` failed with the start on the caller's thread, and on a virtual one. The state machine's test failed when a start was no sign of life. The reproduction fails on ad0d0f4c.
 
 **Cost.** The answer to `job.start` has three values in place of two, so nodes of this build and of older ones cannot share a job.
 

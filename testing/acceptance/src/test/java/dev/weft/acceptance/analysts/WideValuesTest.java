@@ -49,7 +49,11 @@ final class WideValuesTest {
 
     /** The rows share their text until they are sent on, when it comes to a gigabyte. */
     @ParameterizedTest
-    @ValueSource(strings = {"cardinality(array_agg(body ORDER BY n))", "length(lag(body) OVER (PARTITION BY n % 7 ORDER BY n))"})
+    @ValueSource(
+            strings = {
+                "cardinality(array_agg(body ORDER BY n))",
+                "length(lag(body) OVER (PARTITION BY n % 7 ORDER BY n))"
+            })
     void aLongTextThatIsSpreadOverManyRowsFailsOnlyItsStatement(String value) {
         sql.execute("CREATE TABLE IF NOT EXISTS thousand AS SELECT 1000 AS size");
         assertThatThrownBy(() -> sql.rows("""

@@ -37,8 +37,14 @@ import java.util.stream.IntStream;
  */
 public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
-    private static final List<String> MENDING_CLASSES =
-            List.of("CalendarMends", "EqualityMends", "ExpressionMends", "FunctionMends", "HeapMends", "PlanMends", "WindowSums");
+    private static final List<String> MENDING_CLASSES = List.of(
+            "CalendarMends",
+            "EqualityMends",
+            "ExpressionMends",
+            "FunctionMends",
+            "HeapMends",
+            "PlanMends",
+            "WindowSums");
 
     private static final String MEND = "Ldev/weft/sql/trino/mend/Mend;";
 

@@ -1,5 +1,7 @@
 package dev.weft.simulation.training.world;
 
+import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.simulation.time.Jdk;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
@@ -28,6 +30,21 @@ public final class Taps {
      */
     public static <T> T during(Runnable unused, Supplier<T> work) {
         return work.get();
+    }
+
+    /** A watch of progress is a scoped value too, so here each strand's is kept apart by hand. */
+    public static <T> T during(ProgressWatch watch, Supplier<T> work) {
+        World.current().watchByStrand.put(Jdk.currentThread(), watch);
+        try {
+            return work.get();
+        } finally {
+            World.current().watchByStrand.remove(Jdk.currentThread());
+        }
+    }
+
+    public static Runnable signOfProgress() {
+        ProgressWatch watch = World.current().watchByStrand.get(Jdk.currentThread());
+        return watch == null ? () -> {} : watch::moved;
     }
 
     public static double measureFlops() {

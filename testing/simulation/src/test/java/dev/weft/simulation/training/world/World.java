@@ -1,5 +1,6 @@
 package dev.weft.simulation.training.world;
 
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.SimulatedWorld;
@@ -47,6 +48,7 @@ public final class World extends SimulatedWorld {
     public final List<Server> servers = new ArrayList<>();
 
     public Witness witness = new Witness() {};
+    final Map<Thread, ProgressWatch> watchByStrand = new HashMap<>();
     public Optional<Plant> plant = Optional.empty();
     public Duration iterationTime = Duration.ofMillis(300);
     public boolean verbose;
