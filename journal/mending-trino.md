@@ -12,7 +12,7 @@ Trino 483 gives wrong answers to some plain SQL, and no newer release was to be 
 | Wrap single methods as their classes are loaded | Chosen. A cure is a few lines, calls the original for all that it does not change, and holds wherever that method runs |
 
 The price is a second Java agent, and method names that the compiler does not check. A class whose method is missing fails to load, and `MendingAgentTest` checks every one. An engine that is started inside a test's own process has no agent, so the cures are tested on real nodes.
-Only the comparisons with subqueries needed an optimizer of our own, since there the plan itself had to differ.
+Only the comparisons with subqueries and the ranges of windows needed optimizers of our own, since there the plan itself had to differ.
 
 ## The comparison with DuckDB
 
@@ -22,4 +22,19 @@ The aim had been 200,000, but a busy machine managed only 10 to 25 a second. Abo
 They showed eight differences, from four faults of Trino's, which are all mended:
 [a simple `CASE` above a scan](bugs/simple-case-failed-above-a-scan.md), [a simple `CASE` of NULL](bugs/simple-case-took-null-for-zero.md),
 [a computed item of a list](bugs/computed-item-of-a-list-overwrote-the-value.md) and [a full join with a single row](bugs/full-join-lost-a-single-unmatched-row.md).
-The last came after about 32,000 statements, so there are very likely more. The generator has no NaN, dates, times or arrays, because DuckDB gives some of those another meaning. Reading the rules around the known faults found four more faults, mostly among those values.
+The last came after about 32,000 statements.
+
+The generator then gained NaN, the infinities, -0, dates, timestamps, arrays with NULLs, lambdas, `UNNEST` and frames by `RANGE` and `GROUPS`. Where DuckDB gives a comparison another meaning, it is given the standard's definition as a macro.
+These runs followed, each on one node. Planning takes most of the time, and five shared cores managed 15 to 50 statements a second.
+
+| First seed | Seeds | Compared | Generator | Differences |
+|---|---|---|---|---|
+| 1000000 | 54 | 5,049 | The first | None |
+| 2000000 | 36 | 3,378 | Wider | None. DuckDB failed inside on three more seeds |
+| 2100000 | 43 | 4,056 | Wider | [A dropped equality](bugs/equality-was-dropped-when-its-sides-became-the-same.md) |
+| 2200000 | 529 | 49,621 | Wider | None |
+| 2300000 | 405 | 37,980 | With those frames too, on a build with all the cures | Two, in which DuckDB is wrong |
+
+With the seeds 2300179 and 2300275, DuckDB gives NULL for a constant beside an unused aggregate in a `LEFT JOIN LATERAL` that finds no rows. An aggregation without keys always has one row, so Weft's answer is right.
+
+Random statements now find little, and aimed ones found more: reading the rules around each fault, and trying the ends of each type, found several more faults that no seed had met. The generator has no times of day and no zones, and cannot tell equal values apart, so look there first.

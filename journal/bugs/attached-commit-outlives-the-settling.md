@@ -13,6 +13,7 @@
 **Fix.** `AttachedCommits` records each such commit in the cluster's catalog before it begins, and that record must pass the fence. `SETTLE WRITES` moves the fence, waits five seconds for the user's records to go, and otherwise fails with `OUTCOME_UNKNOWN`.
 A record goes when its commit ends. Every two seconds each gateway also removes those of its own that no running commit holds, which covers a failed removal, a record that arrived late and an earlier process, and those of gateways that were removed.
 The records are exempt from the catalog's quota, since there is at most one for each running statement, and backups leave them out. For Iceberg, the settling could instead have committed an empty change that makes the older commit lose, but Iceberg then tries again on the newer version.
+On three real nodes, a gateway was paused twice and killed once in the midst of such a commit. Each time the settling failed until the gateway was back, and what a look then saw did not change.
 We rely on the storage not to carry out a request long after it has failed or its sender has ended. Nothing on our side can call such a request back.
 
 **Cost.** Two commits in the cluster's catalog for each one to an attached catalog, and short-lived keys under `committing/`. A paused gateway cannot be told from a dead one, so if one dies in the midst of such a commit, that user cannot settle until it is started again or drained.

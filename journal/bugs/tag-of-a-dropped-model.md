@@ -12,7 +12,7 @@ The error was `NOT_SUPPORTED`, "Name a version by its number", although tags are
 **Cause.** The tag was resolved before the table. A schema that is not a model's has no tags, and neither has one that does not exist.
 
 **Fix.** That error is given only for a table that exists. Any other name gets the usual error for a missing schema or table.
-The test was not run without the fix; the record of the run shows the old error for such a statement.
+The script fails at that statement on the build before the fix.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@
 **Fix.** Every commit of a statement, be it of rows, a definition, a grant or a model, passes `WriteOutcomes`. It begins only if the client has asked for results in the last eight seconds, and otherwise waits for the next request.
 Waiting alone cannot give certainty: a gateway may be paused between that check and its commit, or read an old request after a pause. So `SETTLE WRITES` rewrites a key of the user's in the catalog. Each commit requires that key to be unchanged, and is sent only once the
 client has answered a reply that was made after the key last changed. No clock is involved in that. The first version of the wait kept one of the engine's few threads, and thirty silent clients stalled the gateway for two minutes; the test caught that, and `LongWait` now gives the thread back.
-The tests use the new statement, so they were not run on the old build.
+The tests use the new statement, so they were not run on the old build. With the wait and the fence taken out of the commit, the four tests of them in `WriteOutcomesTest` fail.
 
 **Cost.** A new statement, and one small key `settled/<user>` for each user who sends it. A client that asks less often than every eight seconds has its commit delayed to its next request, and one that never asks again no longer commits.
 
