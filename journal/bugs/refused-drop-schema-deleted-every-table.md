@@ -10,7 +10,7 @@
 
 **Cause.** The connector drops the tables one by one, and only then asks the metastore to drop the schema.
 
-**Fix.** Statements about schemas are not among the safe operations, so they are refused first. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
+**Fix.** Statements about schemas are not among the safe operations, so they are refused first. The test fails at this statement once it is offered again and the folder's metastore drops tables, as it used to.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The folder's metastore could not tell this call from a drop, and a folder has no register apart from the files.
 
-**Fix.** A folder offers only the procedures in `FolderChanges`, which stay within one table. A folder of Parquet offers none. Without the fixes that test already fails at an earlier statement of its list, so only the reproduction was seen to fail for this case alone.
+**Fix.** A folder offers only the procedures in `FolderChanges`, which stay within one table. A folder of Parquet offers none. The test fails at this statement once it is offered again and the folder's metastore drops tables, as it used to.
 
 **Cost.** `register_table`, `unregister_table`, `add_files` and `add_files_from_table` are unknown in a folder. None of them could work there.
 
