@@ -24,6 +24,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -446,6 +447,34 @@ final class OtherPeoplesFilesTest {
 
             assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
             assertThat(seen).as("a table without its files").isEmpty();
+        }
+    }
+
+    /** The drop is held just before it deletes the manifest, whose name the next table's has too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "after"})
+    void aSlowDropTakesNoConfirmedFolderOfParquetWithIt(String creationBegins) throws IOException {
+        try (var lake = Warehouse.attach("outrun" + creationBegins, "parquet", "s3");
+                var second = new HoldingRelay(s3.endpoint())) {
+            String creation = "CREATE TABLE #.t AS SELECT 42 x";
+            var early = Optional.of(creation)
+                    .filter(_ -> creationBegins.equals("before"))
+                    .map(statement -> heldAt(second, "PUT \\S*_weft_unfinished", lake, statement));
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            var drop = heldAt(relay, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
+            lake.execute("DROP TABLE t");
+            if (early.isPresent()) {
+                second.release();
+                assertThatThrownBy(early.get()::join).hasMessageContaining("may or may not exist");
+            } else {
+                lake.refuses(creation.replace("#.", ""), "is still being changed");
+            }
+            relay.release();
+            drop.join();
+
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            lake.execute(creation.replace("#.", ""));
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }
 

@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.weft.sql.lake.folder.ChangeMarkers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.Overlay;
 import io.airlift.log.Logger;

@@ -4,6 +4,7 @@ import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.unload.ParquetOutput;
+import dev.weft.sql.lake.folder.ChangeMarkers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.airlift.log.Logger;
@@ -103,8 +104,10 @@ final class FolderWrites implements ConnectorMetadata {
             throw refusal("A table in this catalog is Parquet, in the subfolder of its own name");
         }
         table.getColumns().forEach(column -> ParquetMetastore.hiveType(column));
+        Location location = folder.locateNew(table.getTable().getTableName());
+        new ChangeMarkers(folder, location).checkNone();
         var target = new FolderSink.Target(
-                folder.locateNew(table.getTable().getTableName()).toString(),
+                location.toString(),
                 UUID.randomUUID().toString(),
                 table.getColumns().stream().map(ColumnMetadata::getName).toList(),
                 table.getColumns().stream().map(ColumnMetadata::getType).toList());
@@ -153,14 +156,21 @@ final class FolderWrites implements ConnectorMetadata {
         return Optional.empty();
     }
 
-    /** Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. */
+    /**
+     * Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. A drop
+     * of that table that is still under way may yet delete this one's manifest.
+     */
     private void confirm(FolderSink.Target target, List<String> files) {
         Location table = Location.of(target.location());
         try {
-            if (pathsIn(table).containsAll(files)) {
+            boolean isBeingDropped = pathsIn(table).stream().anyMatch(ChangeMarkers::isMarker);
+            boolean isWhole = pathsIn(table).containsAll(files);
+            boolean isPublished =
+                    TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)));
+            if (isPublished && isWhole && !isBeingDropped) {
                 return;
             }
-            if (TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)))) {
+            if (isPublished && !isWhole) {
                 folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
                 unfinished.set(target);
             }
@@ -168,7 +178,7 @@ final class FolderWrites implements ConnectorMetadata {
             Logger.get(FolderWrites.class).warn("Cannot confirm the commit to %s: %s", table, e.getMessage());
         }
         throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                "The files in " + table + " could not be found after the commit; was a table of that name dropped?"
+                "The commit to " + table + " could not be confirmed; was a table of that name dropped?"
                         + " The table may or may not exist, so look before repeating the statement",
                 null);
     }
@@ -204,6 +214,17 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
+        // A refusal comes before the marker, so that it leaves another program's folder untouched.
+        deletionOf(table);
+        new ChangeMarkers(folder, table).duringDrop(() -> folder.reach(deletionOf(table)));
+        folder.reach(() -> {
+            folder.deleteEmptyFolders(table);
+            return null;
+        });
+    }
+
+    /** Looks at a table's folder, and either refuses or returns the work that deletes the table. */
+    private LakeFolder.Work<Void> deletionOf(Location table) {
         Optional<TableFiles.Manifest> manifest = TableFiles.manifest(folder, table);
         Set<String> listed = Set.copyOf(manifest.map(TableFiles.Manifest::files).orElse(List.of()));
         var writes = new UnfinishedWrites(folder, table);
@@ -220,11 +241,11 @@ final class FolderWrites implements ConnectorMetadata {
                 markers.add(table.appendPath(path));
             } else if (TableFiles.isWrittenFor(table, path)) {
                 throw TableFiles.ofUnknownOrigin(table, path);
-            } else if (!path.equals(TableFiles.MANIFEST)) {
+            } else if (!path.equals(TableFiles.MANIFEST) && !ChangeMarkers.isMarker(path)) {
                 throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
         });
-        folder.reach(() -> {
+        return () -> {
             // These may be of a write that is under way, which can commit as soon as the manifest is gone.
             folder.files().deleteFiles(leftovers);
             // Without their manifest the table's own files are leftovers too, should this gateway get no further.
@@ -236,9 +257,8 @@ final class FolderWrites implements ConnectorMetadata {
             folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
             folder.files().deleteFiles(files);
             folder.files().deleteFiles(markers);
-            folder.deleteEmptyFolders(table);
             return null;
-        });
+        };
     }
 
     void abandon() {

@@ -1,8 +1,7 @@
-package dev.weft.sql.lake.iceberg;
+package dev.weft.sql.lake.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weft.sql.lake.folder.LakeFolder;
 import io.airlift.log.Logger;
 import io.trino.filesystem.Location;
 import io.trino.spi.StandardErrorCode;
@@ -16,29 +15,33 @@ import java.util.function.Predicate;
  * between any check and its next step. So each such change has an empty file in the folder from before its first check until after
  * its last step, and no table is made while one of those is there.
  */
-record ChangeMarkers(LakeFolder catalog, Location folder) {
+public record ChangeMarkers(LakeFolder catalog, Location folder) {
     private static final String PREFIX = ".changing-";
 
+    public static boolean isMarker(String path) {
+        return path.startsWith(PREFIX);
+    }
+
     /** @param table the UUID of the table that is changed */
-    void duringCommit(String table, Runnable commit) {
+    public void duringCommit(String table, Runnable commit) {
         during(prefixOfCommits(table), commit);
     }
 
-    void duringDrop(Runnable drop) {
+    public void duringDrop(Runnable drop) {
         during(PREFIX + "drop-", drop);
     }
 
-    void checkNone() {
+    public void checkNone() {
         checkAll(_ -> false);
     }
 
-    void checkOnlyCommitsTo(String table) {
+    public void checkOnlyCommitsTo(String table) {
         checkAll(name -> name.startsWith(prefixOfCommits(table)));
     }
 
     private void checkAll(Predicate<String> harmless) {
         catalog.walk(folder, (name, file) -> {
-            if (name.startsWith(PREFIX) && !harmless.test(name)) {
+            if (isMarker(name) && !harmless.test(name)) {
                 throw new TrinoException(
                         StandardErrorCode.TRANSACTION_CONFLICT,
                         "A dropped table of this name is still being changed. Try again; if the gateway that changed it"

@@ -1,0 +1,15 @@
+# A slow drop of a folder of Parquet deleted the manifest of the next table of that name
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aSlowDropTakesNoConfirmedFolderOfParquetWithIt`
+
+**How it showed.** A `DROP TABLE` was held at the request that deletes the manifest. A second drop went through, and a new table of that name was confirmed. After the held request that table could be neither read nor dropped, until its files were renamed by hand.
+
+**Cause.** Every table of one name has a manifest of the same name, and a folder cannot delete a file on a condition. Only Iceberg's drops had a marker against this.
+
+**Fix.** A drop of a folder of Parquet has a marker of `ChangeMarkers` too. No creation begins while one is there, and none is confirmed unless, after its commit, it sees no marker and then its own manifest. The bug was shown by the steps above; the test has the same steps, but expects the refusal.
+
+**Cost.** A drop lists the folder twice, and a creation twice more. A gateway that dies in a drop leaves the marker, which must be deleted by hand before that name is used again, as for Iceberg.
