@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 279, 274 are fixed and 5 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 280, 275 are fixed and 5 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -196,6 +196,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A Parquet file that was put back into the folder that Weft wrote it for was passed over, and later deleted](returned-parquet-file-is-taken-for-a-leftover.md) |  | fixed |
 | LOSS | [ROLLBACK was confirmed though DROP TABLE had already deleted a folder of Parquet](rollback-did-not-undo-folder-writes.md) | E5 | fixed |
 | LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
+| LOSS | [A slow drop of a folder of Parquet deleted the manifest of the next table of that name](slow-drop-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |
 | LOSS | [Through a catalog service, dropping a table that keeps its versions elsewhere deleted another table in its folder](table-with-versions-elsewhere-deleted-its-neighbour.md) |  | fixed |
 | LOSS | [An unload overwrote the file behind a planted link, or behind a link to its standard output](unload-wrote-through-a-planted-link.md) |  | fixed |

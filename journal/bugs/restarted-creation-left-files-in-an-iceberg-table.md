@@ -4,13 +4,13 @@
 - **Class:** PROMISE
 - **State:** fixed
 - **Reproduction:** none
-- **Test:** `AttachedCatalogsTest.aCopyToS3OutlivesAWorker`
+- **Test:** `OtherPeoplesFilesTest.aCreationLeavesNoFileOfAnAttemptThatBrokeOff`, `AttachedCatalogsTest.aCopyToS3OutlivesAWorker`
 
-**How it showed.** That test failed once on a busy machine. The table had its 1,500,000 rows, but a program that read every file in the folder saw 2,625,000.
+**How it showed.** The second test failed twice on a busy machine. The table had its 1,500,000 rows, but a program that read every file in the folder saw 2,625,000.
 
 **Cause.** The connector removes a failed attempt's files only for writers that are still running. By the count, the three other nodes had finished theirs before the worker's death was noticed.
 
-**Fix.** Right before its commit, a creation deletes the files that bear its statement's id and are not among those to commit. The test meets the case only by its timing, so it was not seen to fail a second time, and its passing shows only that no needed file is deleted.
+**Fix.** Right before its commit, a creation deletes the files that bear its statement's id and are not among those to commit. That test meets the case only by its timing, so the first one plants such a file. It was not run without the fix.
 A restarted `INSERT` can still leave files that the table does not name. Iceberg's readers ignore them, and `remove_orphan_files` deletes them.
 
 **Cost.** One more listing of the new table's folder.

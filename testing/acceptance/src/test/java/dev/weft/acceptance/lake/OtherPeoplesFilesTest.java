@@ -739,6 +739,25 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void aCreationLeavesNoFileOfAnAttemptThatBrokeOff() throws IOException {
+        try (var lake = Warehouse.attach("retried", "iceberg", "disk")) {
+            var slow = heldAfterWriting(lake, "CREATE TABLE %s.main.t AS".formatted(lake.name()));
+            String query = filesIn(lake.folder().resolve("t/data"))
+                    .getFirst()
+                    .getFileName()
+                    .toString()
+                    .split("-")[0];
+            Path left = lake.write("t/data/%s-%s.parquet".formatted(query, UUID.randomUUID()), "of a dead node's task");
+            relay.release();
+            slow.join();
+
+            assertThat(left).doesNotExist();
+            assertThat(lake.session().longValue("SELECT count(DISTINCT x) FROM t WHERE x > 0"))
+                    .isEqualTo(300_000);
+        }
+    }
+
+    @Test
     void anIcebergFileWithADamagedTextIsRefused() throws IOException {
         try (var lake = Warehouse.attach("rotten", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t WITH (compression_codec = 'NONE') AS SELECT 'caffe' v");
