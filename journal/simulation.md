@@ -198,3 +198,17 @@ The fix for seed 11557 shifted the schedules, and the missing fence was then fir
 expected promise 3. The test now searches the same seeds for a schedule in which each bug breaks its own promise. A second
 reader found that as strict: a bug that is never caught, or is caught only for another reason, still fails it. The seeds given
 above for the planted bugs are from before this.
+
+## New schedules after the fixes of jobs
+
+Each seed ran once in each of training's two kinds. The aim was 10,000 schedules, and there was time for 3,700.
+
+| Code | Seeds | Schedules | Failed |
+|---|---|--:|---|
+| 60638276 | 3000000 to 3000749 | 1,500 | One, seed 3000660 with tags: a stopped job gave up the judging of its result too early |
+| The same, with the correction below | 3001000 to 3001999 | 2,000 | None |
+| 848529c6 | 3003000 to 3003099 | 200 | None |
+
+**That failure was the simulator's.** A `ProgressWatch` is a scoped value, which all strands of a schedule share. Since [writers of files tell their watch of progress](bugs/stop-gave-up-a-slow-save.md),
+a save on one node could stamp a gateway's watch with its own node's clock, and the gateway then saw a standstill. `Taps` now keeps each strand's watch apart, and the seed passes. The referee, the faults and the seeds are unchanged.
+Nobody else has checked that correction yet.
