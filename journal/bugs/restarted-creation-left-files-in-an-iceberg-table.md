@@ -10,7 +10,7 @@
 
 **Cause.** The connector removes a failed attempt's files only for writers that are still running. By the count, the three other nodes had finished theirs before the worker's death was noticed.
 
-**Fix.** Right before its commit, a creation deletes the files that bear its statement's id and are not among those to commit. That test meets the case only by its timing, so the first one plants such a file. It was not run without the fix.
+**Fix.** Right before its commit, a creation deletes the files that bear its statement's id and are not among those to commit. That test meets the case only by its timing, so the first one plants such a file. It fails with the deletion taken out.
 A restarted `INSERT` can still leave files that the table does not name. Iceberg's readers ignore them, and `remove_orphan_files` deletes them.
 
 **Cost.** One more listing of the new table's folder.
