@@ -108,6 +108,9 @@ that are all mislaid while clients write. After the faults it also checks that e
 A first run of 10,000 new schedules found two more bugs, which `RegroupingTest` now has a line for. A move between racks could
 take away a file's one copy that was not on a stand-in, and a spare holder waited for ever beside a dead disk.
 
+At b5de7c34, 10,000 more new schedules pass: seeds 8,000,000 to 8,009,999, with 515,867 committed writes, 4,048,276 verified reads and 255,643 faults.
+The table above was measured a few commits earlier, at 65bbcc7e. The simulation writes no manifest with an excerpt, and never returns disks that were replaced in turn; `StoreNodeTest` does both.
+
 ## What is kept although no table names it
 
 A file that nothing needs is to be deleted within seconds. Three kinds are kept for longer, because something may yet need them, and deleting a needed file cannot be undone.
