@@ -133,6 +133,8 @@ The fault `hostile-clients` now also sends three of the statements in `Excess`, 
 the fault's own random numbers, so a seed gives the same faults, victims and attacks as before. No test of the suite and no planted bug uses that fault. Left out are the replacing of a catalog's key, which only `admin` may do, and silent connections to the ports between
 nodes, which are no statements. `FullHeapTest`, `WideValuesTest` and `WideForeignRowsTest` share `SmallestNodes`, which asserts all that each did, and three cases of `HostileClientsTest` share one wait for a paused thread. **These changes await review.**
 
+`HungryQueriesTest.soDoesOneThatOnlyTheNodeMeets` has another program, since the gateway now refuses the old one. It lies in wait beyond the iterations that the gateway tries, and the assertions are the same. **This awaits review.**
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

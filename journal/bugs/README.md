@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 280, 275 are fixed and 5 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 283, 278 are fixed and 5 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -295,6 +295,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| CRASH | [Copies of one large value filled the heap between two checkpoints](copies-of-one-large-value-ended-nodes.md) |  | fixed |
 | CRASH | [Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind](each-new-key-leaked-a-connector.md) | E18 | fixed |
 | CRASH | [One import with a header of millions of objects ended the gateway](header-of-an-import-ended-the-gateway.md) | G19 | fixed |
 | CRASH | [`feature_importance` on long bags or texts ran out of heap](importance-of-long-rows-filled-the-heap.md) | F11 | fixed |
@@ -303,7 +304,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [Picking one row from an attached file of wide rows filled the heap of the node that read it](lookup-of-a-wide-attached-row-fills-the-heap.md) |  | fixed |
 | CRASH | [Picking one row from a small table of wide rows ended the node that read it](lookup-of-a-wide-row-ended-the-gateway.md) | D11 | fixed |
 | CRASH | [Each language that a client made up stayed in the nodes' heaps for good](made-up-languages-stayed-in-the-heap.md) |  | fixed |
+| CRASH | [`CREATE MODEL` over hundreds of long vectors ended the gateway](many-long-vectors-ended-the-survey.md) |  | fixed |
 | CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
+| CRASH | [Storing a row whose columns all repeated one large value ended the node](one-huge-row-ended-its-writer.md) |  | fixed |
 | CRASH | [Long patterns of dates stayed in a cache for good, until the node ended](patterns-of-dates-filled-the-heap-for-good.md) | G3 | fixed |
 | CRASH | [`predict` took any amount of memory outside the heap](predict-ignored-the-nodes-memory.md) | F10 | fixed |
 | CRASH | [Two requests with a thousand compressed prepared statements each ended a gateway](prepared-statements-ended-the-gateway.md) | G2 | fixed |

@@ -10,7 +10,7 @@
 
 **Cause.** Only the typical iteration was priced. The estimate counted a node's tiles, but an operation pins whole buffers, which the pieces of a transpose make larger. And each lookup under way kept its keys on the heap.
 
-**Fix.** `EarlyIterations` schedules each earlier step that has a larger matrix than the typical one, and checks that the buffers of each task fit. If not, all nodes are tried, and then the job is refused. `SpillPlanner` has the same floor. `KeyReader` cuts the examples into pieces of about a million entries, by the size that their bags turn out to have, and `KeyExchange` reads those again in place of keeping them. The different keys of a lookup are still held on the heap, at 8 bytes each, and the random programs were not tried again at their least budgets. The tests of the formula and of the bags failed without their fixes; that of the early iteration needs the new code to compile. `ExecutorTest.bagsThatAreReadInPiecesGiveTheReferenceBits` checks that pieces change no bit.
+**Fix.** `EarlyIterations` schedules each earlier step that has a larger matrix than the typical one, and checks that the buffers of each task fit. If not, all nodes are tried, and then the job is refused. `SpillPlanner` has the same floor. `KeyReader` cuts the examples into pieces of about a million entries, by the size that their bags turn out to have, and `KeyExchange` reads those again in place of keeping them. The different keys of a lookup are still held on the heap, at 8 bytes each, and the random programs were not tried again at their least budgets. Each of the three tests failed without its fix. `ExecutorTest.bagsThatAreReadInPiecesGiveTheReferenceBits` checks that pieces change no bit.
 
 **Cost.** Some programs are refused at a budget at which they would just have run. Lookups beyond a million entries read and sort their keys twice.
 

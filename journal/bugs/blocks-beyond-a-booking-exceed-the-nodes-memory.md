@@ -10,6 +10,6 @@
 
 **Cause.** A run's pool is as large as what was free when it started, and it spilled only when that was full. [`NodeMemory`](jobs-together-exceeded-the-nodes-memory.md) counted its blocks, but was asked only for the rows of keyed tables.
 
-**Fix.** `MemoryPool` asks the run's account before it touches new pages. If that refuses, it uses the pages that it has, and spills. What cannot be spilled may overdraw the node's budget by a thirty-second, since bookings are estimates. Beyond that the run fails for memory as it does when its own pool is full, and the next attempt is laid out for what is really free. The first test failed without the fix, as a known bug; the other two need the new code to compile.
+**Fix.** `MemoryPool` asks the run's account before it touches new pages. If that refuses, it uses the pages that it has, and spills. What cannot be spilled may overdraw the node's budget by a thirty-second, since bookings are estimates. Beyond that the run fails for memory as it does when its own pool is full, and the next attempt is laid out for what is really free. All three tests failed without the fix.
 
 **Cost.** On a fully booked node a job that needs more than its estimate now spills, and may lose its attempt, where it took memory that the node did not have.

@@ -10,7 +10,7 @@
 
 **Cause.** The survey limited the number of values that it tallied, and not their size.
 
-**Fix.** `ValueCounts` also gives up at a value of 16,000 characters, or when a column's values exceed its share of 8 million, which does not depend on the order of the rows. Such a column is then embedded, as one with too many values is. The query for the commonest values returns at most 8 million characters, and beyond that the model is refused with advice, as it is for a label whose classes have over 4 million. Without the fix the tests failed, but on a cluster that other failing tests had shared, so not each for its own reason alone.
+**Fix.** `ValueCounts` also gives up at a value of 16,000 characters, or when a column's values exceed its share of 8 million, which does not depend on the order of the rows. Such a column is then embedded, as one with too many values is. The query for the commonest values returns at most 8 million characters, and beyond that the model is refused with advice, as it is for a label whose classes have over 4 million. Without the fix the test failed on a cluster that other failing tests had shared, and run alone it had not ended after three minutes.
 
 **Cost.** A new model embeds a column of few but very long values, which used to be a category. Existing models are as they were.
 

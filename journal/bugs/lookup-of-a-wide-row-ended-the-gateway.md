@@ -10,7 +10,7 @@
 
 **Cause.** Trino's reader sizes its batches by the columns that it has decoded, so they grew to 8,192 rows while the filter passed nothing. The writer copied a whole page before it looked at its size.
 
-**Fix.** `DataFileReader` estimates each row group's decoded size from the footer's counts of values and the manifest's bytes. If one is over 32 MB, a batch gets 256 kB of average rows, which leaves room for a run of rows that are hundreds of times wider. `PendingFile` looks at its batch after each row. The files of attached catalogs are read by Trino's own connectors, and are not covered by this. Without the fix the tests failed, but on a cluster that other failing tests had shared, so not each for its own reason alone.
+**Fix.** `DataFileReader` estimates each row group's decoded size from the footer's counts of values and the manifest's bytes. If one is over 32 MB, a batch gets 256 kB of average rows, which leaves room for a run of rows that are hundreds of times wider. `PendingFile` looks at its batch after each row. The files of attached catalogs are read by Trino's own connectors, and are not covered by this. Run alone without the fix, the first test failed with "Java heap space". The second failed too, but only on a cluster that other failing tests had shared.
 
 **Cost.** Such row groups are read in smaller batches. A split carries the average size of its file's wide columns.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The date library keeps the names of months and days for each locale, without a bound. `X-Trino-Language` can name any number of locales, each with tens of kilobytes of private parts.
 
-**Fix.** `Languages` replaces a language that the JDK does not list by the nearest that it does, of which there are about a thousand. The test was not run without the fix.
+**Fix.** `Languages` replaces a language that the JDK does not list by the nearest that it does, of which there are about a thousand. The test failed when that was taken out.
 
 **Cost.** The extensions of a language tag, such as `-u-nu-thai`, are ignored unless the JDK lists the whole tag.
 

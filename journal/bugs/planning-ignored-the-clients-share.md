@@ -10,6 +10,8 @@
 
 **Cause.** Only the turns of splits were charged to the quota.
 
-**Fix.** After two seconds of processor time, the thread that plans a client's statement is charged twice a second, and waits at a checkpoint until the quota allows more. The first two seconds are exempt, as brief work is. [The planning of tasks](planning-of-tasks-ignores-the-clients-share.md) was mended later. We did not see the test fail without the fix.
+**Fix.** After two seconds of processor time, the thread that plans a client's statement is charged twice a second, and waits at a checkpoint until the quota allows more. The first two seconds are exempt, as brief work is. [The planning of tasks](planning-of-tasks-ignores-the-clients-share.md) was mended later. The test failed when the wait was taken out.
 
 **Cost.** A very long statement is planned more slowly while its gateway trains.
+
+**Second look.** By reading, the wait ends with the query, lasts at most 30 s, and spares the system's own statements. An endless constant stopped when it was killed. Many statements that each plan for under two seconds are still not held, as [the guide](../../docs/analysts.md#hostile-clients) says.

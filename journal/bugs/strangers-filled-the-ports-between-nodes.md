@@ -10,7 +10,7 @@
 
 **Cause.** Connections that had proved nothing were kept for 20 s, and shared the peers' places and the process's files.
 
-**Fix.** A node keeps at most 1,024 `UnprovenConnections` on its three ports together. Beyond that the address that has most loses its oldest, so a peer gets in even from the same address. One that sends no greeting is closed after 5 s. We did not see the test fail without the fix.
+**Fix.** A node keeps at most 1,024 `UnprovenConnections` on its three ports together. Beyond that the address that has most loses its oldest, so a peer gets in even from the same address. One that sends no greeting is closed after 5 s. The test failed when the limit was taken out.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The driver held each iteration's loss until a commit.
 
-**Fix.** A job whose `commit_every` is over 100,000 also commits the multiples of 100,000. The cousin, a lost version that is computed again, cannot commit on its way, so its losses are written to the history's files in pieces of that size. That path is tested in the state machine only. The tests were written with the fix and were not run without it; the reproduction fails on ad0d0f4c.
+**Fix.** A job whose `commit_every` is over 100,000 also commits the multiples of 100,000. The cousin, a lost version that is computed again, cannot commit on its way, so its losses are written to the history's files in pieces of that size. That path is tested in the state machine only. Both tests failed when these limits were taken out.
 
 **Cost.** Such a job makes more versions than it was asked for.
 

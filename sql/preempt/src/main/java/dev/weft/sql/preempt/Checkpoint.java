@@ -25,6 +25,8 @@ public final class Checkpoint {
     /** And one in so many while the {@link HeapAlarm} is raised. When the heap is nearly full, each round may be its last. */
     private static final int ALARMED_ROUNDS = 1 << 4;
 
+    private static final int PAGE_ROWS_MAX = 8192;
+
     /** Other queries may be waiting for a cache's entry, so its loader may finish. One that takes longer is of no use to them. */
     private static final long LOADING_NANOS_MAX = MILLISECONDS.toNanos(300);
 
@@ -87,6 +89,16 @@ public final class Checkpoint {
                         ? turn.pause != null || (++turn.rounds & (calm ? TURN_ROUNDS : ALARMED_ROUNDS) - 1) == 0
                         : (ThreadLocalRandom.current().nextInt() & (calm ? OTHER_ROUNDS : ALARMED_ROUNDS) - 1) == 0)) {
             passSlowly(thread);
+        }
+    }
+
+    /**
+     * Does as {@link #passIfSafe} does, and at once, before an array is made that is longer than a page has rows. A loop that copies
+     * large values fills the heap in fewer rounds than lie between two inspections.
+     */
+    public static void beforeArrayOf(int length) {
+        if (length > PAGE_ROWS_MAX) {
+            passSlowly(Thread.currentThread());
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.sql.preempt;
 
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.Attributes;
@@ -14,18 +16,22 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Puts a {@link Checkpoint} into every loop of the {@link PreemptibleCode}, as its classes are loaded. Java cannot stop a
  * thread from outside, and whatever takes long is a loop or a recursion. Trino's recursions go through visitors, and its
- * streams through lambdas, so those begin with a checkpoint too. The launcher names this class's jar in {@code -javaagent}.
+ * streams through lambdas, so those begin with a checkpoint too. So does the making of a large array, since a few can fill the heap. The launcher names this class's jar in {@code -javaagent}.
  */
 public final class CheckpointAgent implements ClassFileTransformer {
     private static final ClassDesc CHECKPOINT = ClassDesc.of(Checkpoint.class.getName());
@@ -38,23 +44,24 @@ public final class CheckpointAgent implements ClassFileTransformer {
     private static final Set<String> OF_EVERY_OBJECT = Set.of("equals", "hashCode", "toString");
 
     public static void premain(String options, Instrumentation instrumentation) {
-        // A transformer cannot use a class while that class is itself being loaded, so this one is loaded first.
+        // A transformer cannot use a class while that class is itself being loaded, so these are loaded first.
         EngineObjects.includes("");
+        PreemptibleCode.includes("");
         instrumentation.addTransformer(new CheckpointAgent());
     }
 
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
-        if (name != null && EngineObjects.includes(name)) {
-            byte[] checked =
-                    PreemptibleCode.includes(name.replace('/', '.')) ? withCheckpoints(code, CHECKPOINT) : null;
-            return EngineObjects.withCalls(name, checked == null ? code : checked);
-        }
-        if (name == null || !PreemptibleCode.includes(name.replace('/', '.'))) {
+        if (name == null) {
             return null;
         }
+        if (EngineObjects.includes(name)) {
+            byte[] checked = withCheckpoints(name.replace('/', '.'), code, CHECKPOINT);
+            return EngineObjects.withCalls(name, checked == null ? code : checked);
+        }
+        String className = name.replace('/', '.');
         try {
-            return withCheckpoints(code, PreemptibleCode.isHot(name.replace('/', '.')) ? HOT_LOOPS : CHECKPOINT);
+            return withCheckpoints(className, code, PreemptibleCode.isHot(className) ? HOT_LOOPS : CHECKPOINT);
         } catch (IllegalArgumentException _) {
             // A client's routine can be so long that no checkpoint fits. The JVM would take an exception for "load it
             // as it is".
@@ -63,23 +70,39 @@ public final class CheckpointAgent implements ClassFileTransformer {
     }
 
     /** Returns a class's bytes with checkpoints added, or null if the class needs none. */
-    private static byte[] withCheckpoints(byte[] code, ClassDesc callee) {
+    private static byte[] withCheckpoints(String className, byte[] code, ClassDesc callee) {
+        boolean inLoops = PreemptibleCode.includes(className);
+        boolean atArrays = PreemptibleCode.copiesValues(className);
+        if (!inLoops && !atArrays) {
+            return null;
+        }
+        Predicate<MethodModel> needsCheckpoints = method -> method.code()
+                .filter(body -> inLoops && (isCallback(method) || hasLoop(body))
+                        || atArrays && body.elementStream().anyMatch(CheckpointAgent::makesArray))
+                .isPresent();
         ClassModel type = FORMAT.parse(code);
-        if (type.methods().stream().noneMatch(CheckpointAgent::needsCheckpoints)) {
+        if (type.methods().stream().noneMatch(needsCheckpoints)) {
             return null;
         }
         return FORMAT.transformClass(type, (builder, element) -> {
-            if (element instanceof MethodModel method && needsCheckpoints(method)) {
+            if (element instanceof MethodModel method && needsCheckpoints.test(method)) {
                 builder.transformMethod(
-                        method, MethodTransform.transformingCode(new Insertion(method, callee, new HashSet<>())));
+                        method,
+                        MethodTransform.transformingCode(
+                                new Insertion(method, inLoops, atArrays, callee, new HashSet<>())));
             } else {
                 builder.with(element);
             }
         });
     }
 
-    private static boolean needsCheckpoints(MethodModel method) {
-        return method.code().filter(code -> isCallback(method) || hasLoop(code)).isPresent();
+    /** Whether an instruction makes an array of primitives, whose length is on top of the stack, or at most that. */
+    private static boolean makesArray(CodeElement element) {
+        return element instanceof NewPrimitiveArrayInstruction
+                || element instanceof InvokeInstruction call
+                        && call.owner().name().equalsString("java/util/Arrays")
+                        && call.name().stringValue().startsWith("copyOf")
+                        && call.type().stringValue().contains("I)");
     }
 
     private static boolean isCallback(MethodModel method) {
@@ -108,18 +131,21 @@ public final class CheckpointAgent implements ClassFileTransformer {
         return element instanceof BranchInstruction jump && behind.contains(jump.target());
     }
 
-    private record Insertion(MethodModel method, ClassDesc callee, Set<Label> behind) implements CodeTransform {
+    private record Insertion(MethodModel method, boolean inLoops, boolean atArrays, ClassDesc callee, Set<Label> behind)
+            implements CodeTransform {
         @Override
         public void atStart(CodeBuilder code) {
-            if (isCallback(method)) {
+            if (inLoops && isCallback(method)) {
                 addCheckpoint(code);
             }
         }
 
         @Override
         public void accept(CodeBuilder code, CodeElement element) {
-            if (jumpsBack(element, behind)) {
+            if (inLoops && jumpsBack(element, behind)) {
                 addCheckpoint(code);
+            } else if (atArrays && makesArray(element)) {
+                code.dup().invokestatic(CHECKPOINT, "beforeArrayOf", MethodTypeDesc.of(CD_void, CD_int));
             }
             code.with(element);
         }

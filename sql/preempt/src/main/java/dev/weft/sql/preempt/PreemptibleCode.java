@@ -49,7 +49,14 @@ final class PreemptibleCode {
             "io.trino.spi.type.TypeParameter",
             "io.trino.spi.type.TypeTemplate");
 
+    /** These make the arrays that hold the engine's values. Their loops are short, and need no checkpoints. */
+    private static final List<String> COPYING = List.of("io.airlift.slice.", "io.trino.spi.block.");
+
     private PreemptibleCode() {}
+
+    static boolean copiesValues(String className) {
+        return isOfEngine(className) || isIn(COPYING, className);
+    }
 
     static boolean isHot(String className) {
         return isIn(HOT, className) && !isIn(NOT_HOT, className);

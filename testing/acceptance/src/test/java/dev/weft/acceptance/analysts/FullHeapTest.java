@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Short requests that stand for more memory or time than the smallest node has. Each fails alone, or gives the right answer. */
 final class FullHeapTest {
     private static final String WIDE_ROW = rowOf(100);
+    private static final String MEGABYTE = "SELECT rpad('', 1000000 + n, 'x') a FROM TABLE(sequence(1, 1)) t(n)";
 
     @RegisterExtension
     static final SmallestNodes NODES = new SmallestNodes(1);
@@ -86,6 +87,52 @@ final class FullHeapTest {
 
         assertThat(sql.longValue(histograms.formatted(100))).isEqualTo(1000);
         assertThatThrownBy(() -> sql.rows(histograms.formatted(buckets))).hasMessageContaining("memory limit");
+    }
+
+    /** The engine holds the text once for all rows, until they are sorted, sent to the client, or shared out among tasks. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a FROM %s",
+                "SELECT cardinality(array_agg(a ORDER BY k)) FROM %s",
+                "SELECT max(length(b)) FROM (SELECT lag(a) OVER (ORDER BY k) b FROM %s)",
+                "SELECT max(length(a)) FROM (SELECT a, row_number() OVER (PARTITION BY k) r FROM %s) WHERE r = 1"
+            })
+    void copiesOfOneLargeValueFailAlone(String query) {
+        String rows = "(SELECT a, k FROM (%s), UNNEST(sequence(1, %%d)) u(k))".formatted(MEGABYTE);
+
+        assertThat(sql.rows(query.formatted(rows.formatted(2)))).isNotEmpty();
+        assertThatThrownBy(() -> sql.rows(query.formatted(rows.formatted(8000))))
+                .hasMessageContaining("memory limit");
+    }
+
+    /** Each piece of the page holds the text once, so they take far less than the 480 MB that they stand for. */
+    @Test
+    void aSharedValueWhoseCopiesFitIsStillSent() {
+        assertThat(sql.column("""
+                SELECT a FROM (SELECT rpad('', 60000 + n, 'x') a FROM TABLE(sequence(1, 1)) t(n)), UNNEST(sequence(1, 8000)) u(k)
+                ORDER BY k OFFSET 7999""")).hasSize(1);
+    }
+
+    @Test
+    void aRowWhoseColumnsAllRepeatALargeValueIsNotStored(@TempDir Path folder) {
+        sql.execute("CREATE CATALOG folder USING parquet WITH (location = '%s')".formatted(folder));
+        for (String table : List.of("weft.main.repeating", "folder.main.repeating")) {
+            String create = "CREATE TABLE " + table + " AS SELECT %s FROM (" + MEGABYTE + ")";
+
+            assertThatThrownBy(() -> sql.execute(create.formatted(copiesOfA(600))))
+                    .hasMessageContaining("A row exceeds the memory limit");
+            sql.execute(create.formatted(copiesOfA(10)));
+        }
+    }
+
+    @Test
+    void aSourceOfMillionsOfNumbersInARowIsRefused() {
+        String vector = "SELECT flatten(repeat(sequence(n, n + 9999), 6)) a, n % 2 y FROM TABLE(sequence(1, 2)) t(n)";
+
+        assertThatThrownBy(() -> sql.execute("CREATE MODEL vast WITH (label = 'y') AS SELECT %s, y FROM (%s)"
+                        .formatted(copiesOfA(100), vector)))
+                .hasMessageContaining("use fewer or shorter vectors");
     }
 
     /** It would loop two billion times in a library, for each row. */
@@ -268,6 +315,10 @@ final class FullHeapTest {
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
         }
+    }
+
+    private static String copiesOfA(int count) {
+        return IntStream.range(0, count).mapToObj("a AS c%d"::formatted).collect(joining(", "));
     }
 
     private static String rowOf(int fields) {

@@ -199,18 +199,21 @@ final class HungryQueriesTest {
         sql.execute("DROP MODEL ambush");
     }
 
-    /** The gateway does not try an early iteration that is large only by its batch, so only the node meets its millions of tasks. */
+    /** The gateway tries only the next 10,000 iterations, so only the node meets the millions of tasks of a later one. */
     @Test
     void soDoesOneThatOnlyTheNodeMeets() {
         sql.execute("""
-                CREATE MODEL hidden_ambush WITH (batch_size = 1000000)
+                CREATE MODEL hidden_ambush WITH (batch_size = 1)
                 AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
                 USING RECURSIVE
                 w[0] AS (random_blocks(4, 4)),
-                w[1] AS (w[0] + mean(matmul(features[1], random_blocks(feature_width, 8000000)))),
-                w[i:2...] AS (tanh(w[i-1]) + mean(features[i]))""");
+                w[i:1...10009] AS (tanh(w[i-1])),
+                v[10010] AS (random_blocks(20000000, 1)),
+                w[10010] AS (w[10009] + mean(matmul(v[10010], transpose(v[10010])))),
+                w[i:10011...] AS (tanh(w[i-1]))""");
 
-        assertThatThrownBy(() -> sql.rows("TRAIN MODEL hidden_ambush FOR 10 ITERATIONS WITH (nodes = 1)"))
+        assertThatThrownBy(() -> sql.rows(
+                        "TRAIN MODEL hidden_ambush FOR 10020 ITERATIONS WITH (nodes = 1, commit_every = 100000)"))
                 .hasMessageContaining("Planning the program reached a node's memory limit");
         assertThat(sql.column("SELECT state FROM system.jobs WHERE model = 'hidden_ambush'"))
                 .as("the gateway accepted it")

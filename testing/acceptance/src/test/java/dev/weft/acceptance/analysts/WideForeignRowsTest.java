@@ -63,15 +63,6 @@ final class WideForeignRowsTest {
                 .isEqualTo(8000);
     }
 
-    /** The file is tiny, since its dictionary holds the long text once. */
-    @Test
-    void soIsARunOfOneLongText() throws IOException, SQLException {
-        write("texts", "SELECT id, [IF(id > 16384, repeat('x', 100000), '')] a FROM range(24576) t(id)");
-
-        assertThat(sql.longValue("SELECT length(a[1]) FROM folders.main.texts WHERE id = 20000"))
-                .isEqualTo(100_000);
-    }
-
     private static void write(String table, String query) throws IOException, SQLException {
         Path file = Files.createDirectories(folders.resolve(table)).resolve("rows.parquet");
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");

@@ -2,6 +2,7 @@ package dev.weft.training.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.cluster.base.Heap;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
@@ -25,6 +26,9 @@ public final class SourceProfile {
     private static final int TALLIED_CHARACTERS_MAX = 8_000_000;
 
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
+
+    /** The elements of all vectors together. Each has its moments in every thread's profile, and then its place in the encoding. */
+    private static final long ELEMENTS_MAX = Heap.BYTES / 1024;
 
     /** @param moments one for a number, one for each element of a vector, or none before the first value */
     record Summary(List<Moments> moments, ValueCounts values, DistinctCount keys, ColumnCoverage coverage) {}
@@ -240,6 +244,16 @@ public final class SourceProfile {
         if (length == 0 || length > VECTOR_LENGTH_MAX) {
             throw new EncodingException("Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d"
                     .formatted(name, length, VECTOR_LENGTH_MAX));
+        }
+        if (length > 1
+                && length
+                                + summaries.stream()
+                                        .mapToLong(summary -> summary.moments().size())
+                                        .sum()
+                        > ELEMENTS_MAX) {
+            throw new EncodingException(
+                    "The source has over %d numbers in a row, which is this node's memory limit; use fewer or shorter vectors"
+                            .formatted(ELEMENTS_MAX));
         }
         for (int element = 0; element < length; element++) {
             moments.add(new Moments());

@@ -2,6 +2,7 @@ package dev.weft.sql.lake.parquet;
 
 import dev.weft.sql.io.unload.ParquetOutput;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.spi.table.RowSizes;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.filesystem.Location;
@@ -70,6 +71,7 @@ final class FolderSink implements ConnectorPageSink {
 
     @Override
     public CompletableFuture<?> appendPage(Page page) {
+        RowSizes.requireStorable(page);
         return folder.reach(() -> {
             if (writer == null) {
                 openFile();

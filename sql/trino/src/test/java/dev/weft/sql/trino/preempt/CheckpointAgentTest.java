@@ -42,6 +42,7 @@ final class CheckpointAgentTest {
         assertThat(changed)
                 .contains(
                         "io.trino.cost",
+                        "io.trino.spi.block",
                         "io.trino.jsonpath",
                         "io.trino.likematcher",
                         "io.trino.operator.scalar",

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.write;
 
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
 
+import dev.weft.sql.spi.table.RowSizes;
 import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
@@ -80,6 +81,7 @@ final class TableSink implements ConnectorPageSink {
 
     @Override
     public CompletableFuture<?> appendPage(Page page) {
+        RowSizes.requireStorable(page);
         // The engine checks this too, in the plan, where a faulty rule can remove the check.
         List<TableColumn> columns = write.definition().columns();
         for (int channel = 0; channel < columns.size(); channel++) {

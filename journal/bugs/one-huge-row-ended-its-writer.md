@@ -1,0 +1,15 @@
+# Storing a row whose columns all repeated one large value ended the node
+
+- **Area:** limits
+- **Class:** CRASH
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `FullHeapTest.aRowWhoseColumnsAllRepeatALargeValueIsNotStored`
+
+**How it showed.** `CREATE TABLE ... AS SELECT a c0, a c1, ...` with 600 copies of a text of 2 MB ended the gateway, in Weft's own catalog and in an attached folder of Parquet.
+
+**Cause.** The writers bound their batches by bytes, but not one row, and no checkpoint stops Weft's own code.
+
+**Fix.** `RowSizes` refuses a new row of over an eighth of the heap before either writer copies it. Rows that a table already holds are still copied by `OPTIMIZE` and `DELETE`. Iceberg's writer is Trino's, and is stopped by [the checkpoints at large arrays](copies-of-one-large-value-ended-nodes.md). We saw such statements end nodes without the fix, but did not run the tests themselves without it.
+
+**Cost.** A row of over 61 MB needs nodes with more than the smallest heap.
