@@ -10,7 +10,7 @@
 
 **Cause.** Each row was judged by itself.
 
-**Fix.** A version is judged once, by eight made-up rows: if one of them does not sum to 1, every row gets a softmax, in `predict` and in ONNX. Looking for a softmax in the program instead would have harmed probabilities that are made in another way, such as `concat(1 - p, p)`. Only the script was seen to fail without the fix.
+**Fix.** A version is judged once, by eight made-up rows: if one of them does not sum to 1, every row gets a softmax, in `predict` and in ONNX. Looking for a softmax in the program instead would have harmed probabilities that are made in another way, such as `concat(1 - p, p)`. Both tests were seen to fail without the fix.
 
 **Cost.** One more small pass when a hand-written classifier is first scored on a node, or exported to ONNX.
 
