@@ -115,7 +115,8 @@ At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a 
 A gateway writes its events four times a second, and the others can copy only what is written, so the test passed only where its own requests were slow. We sent 60 such refusals by hand: 32 were missing at the first look, all had
 arrived within 0.6 s, and none had been skipped for the rate. That is what [the page on security](../docs/security.md#the-audit-log) promises, so the test was wrong.
 
-We then read every test that had been added since ad0d0f4c, and repeated those with threads or processes on four very busy cores. That found [a fault of the system](bugs/slow-check-put-off-the-next.md), and these faults of tests.
+We then read every test that had been added since ad0d0f4c, and repeated those with threads or processes on four very busy cores. That found two faults of the system, [a check that came too late](bugs/slow-check-put-off-the-next.md)
+and [a deadlock](bugs/replica-that-closed-itself-never-came-back.md), and these faults of tests.
 **Each change awaits a review** by someone who did not write it. No limit, workload or seed changed.
 
 | Test | What it hoped for | Now |

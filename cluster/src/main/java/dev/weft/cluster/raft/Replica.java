@@ -668,8 +668,11 @@ final class Replica implements AutoCloseable {
         if (closeDue == null || machine.awaitsDisk(Long.MAX_VALUE)) {
             closeDue = Deadline.after(CLOSE_PATIENCE);
         } else if (closeDue.passed()) {
-            // Ratis waits for every commit to be applied, which never happens if its log fails meanwhile.
+            // Ratis waits for every commit to be applied, which never happens if its log fails meanwhile. It also
+            // waits,
+            // under the log's lock, for a thread that needs that lock. Its own thread does so if it began the closing.
             closing.interrupt();
+            ratisThreads.interrupt();
         }
         return !closing.isAlive()
                 && !machine.awaitsDisk(Long.MAX_VALUE)

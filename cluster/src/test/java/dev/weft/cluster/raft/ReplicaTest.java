@@ -12,12 +12,16 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.SocketRpc;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -33,7 +37,9 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,13 +59,15 @@ final class ReplicaTest {
 
     private CatalogFolder folder;
     private Replica replica;
+    private volatile Runnable onChange = () -> {};
 
     @BeforeEach
     void start() throws IOException {
         folder = new CatalogFolder(root.resolve("raft"));
         FolderSurvey survey = folder.survey();
         folder.mend(survey, 0);
-        replica = new Replica(folder, folder.openMark(survey, false), self, gateways, caller("ours"), _ -> {});
+        replica = new Replica(
+                folder, folder.openMark(survey, false), self, gateways, caller("ours"), _ -> onChange.run());
         replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));
     }
 
@@ -123,6 +131,55 @@ final class ReplicaTest {
         append(entries(2, new LogPosition(1, 4), 2));
         Files.write(folder.segments().getFirst().path(), uncut);
         assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 6));
+    }
+
+    /** Ratis closes its log under a lock, and meanwhile waits for the thread that empties its cache, which needs that lock. */
+    @Test
+    void aReplicaThatClosesItselfWhileItsCacheIsBeingEmptiedStillCloses() throws Exception {
+        // Each term has a segment, and Ratis wants no more than six in memory.
+        LogPosition last = LogPosition.NONE;
+        for (int term = 1; term <= 9; term++) {
+            append(entries(term, last, 1));
+            last = new LogPosition(term, term - 1);
+        }
+        var applier = new CompletableFuture<Thread>();
+        var mayFail = new CompletableFuture<Void>();
+        onChange = () -> {
+            applier.complete(Thread.currentThread());
+            mayFail.join();
+            throw new IllegalStateException("The change cannot be applied");
+        };
+        append(entries(9, last, 0).toBuilder().setLeaderCommit(0).build());
+        Thread closing = applier.join();
+
+        RaftLogBase log = (RaftLogBase) fieldOf(replica, "raftLog");
+        try (var _ = log.writeLock()) {
+            var lock = (ReentrantReadWriteLock) fieldOf(log, RaftLogBase.class, "lock");
+            mayFail.complete(null);
+            await("the closing to wait for the lock", () -> lock.hasQueuedThread(closing));
+            for (long index = 0; index <= last.index(); index++) {
+                log.get(index);
+            }
+            var eviction = (AwaitToRun) fieldOf(log, "cacheEviction");
+            var evicting = (Thread) ((AtomicReference<?>) fieldOf(eviction, "daemon")).get();
+            await("the cache to wait behind it", () -> {
+                eviction.signal();
+                return lock.hasQueuedThread(evicting);
+            });
+        }
+
+        assertThat(replica.isWorking()).isFalse();
+        await("the replica to close", replica::hasClosed);
+    }
+
+    private static Object fieldOf(Object holder, String name) throws ReflectiveOperationException {
+        return fieldOf(holder, holder.getClass(), name);
+    }
+
+    private static Object fieldOf(Object holder, Class<?> declarer, String name) throws ReflectiveOperationException {
+        Field field = declarer.getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(holder);
     }
 
     @Test
