@@ -72,6 +72,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test |
 | [The promises](promises.md) | The frozen list of what Weft promises |
 | [Checking them again](promise-checks.md) | Every check of that list since the bugs were fixed |
+| [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |
 | [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
 | [Plain code](plain-code.md) | How the renaming was kept from changing any stored byte, and which pages the tests read |
