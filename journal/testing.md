@@ -109,6 +109,11 @@ replaced, not that they went together. The repair of `Rig.recoverCatalog` is **a
 The planted bugs `doubled-firing` and `false-refusal` were fitted to the code around them (b52b8a7d). They are **as strict**: the lines that they add and remove, their promises and their runs are the same, and both apply, to the step that moves a schedule on
 and to the one that follows a commit. The reviewer did not run them.
 
+Four changes around models were read by someone who wrote none of them. The training referee (5d940040, a24f3df9) is **stricter**: a job without a holdout may publish only if its own gateway's last finished probe of the result succeeded,
+where any probe, even a failed one, had been enough. No limit, timing, workload or seed changed. The two tests that replaced the known bug of the client's zone are **stricter**: the old one let a refusal or equal scores pass, and they demand a refusal
+for its expression and twelve more, and equal scores for others. `OlderJobTest` is **stricter for jobs, but left `training_batch` untested**, which the known-bug test that it replaced had also covered; that test is back, for [a bug of its own](bugs/older-batches-are-listed-from-mended-rows.md).
+`no-fencing.patch` is **as strict**: one line of context follows a renamed variable, and it applies and removes the same line. The reviewer did not run that planted bug.
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

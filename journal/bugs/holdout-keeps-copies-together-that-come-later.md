@@ -14,3 +14,5 @@
 all come to the same answer, and nothing is stored. The sample of held-out rows follows it too, also under a condition. Numbering every source would have put a `GROUP BY` of all columns into every scan of a large source of vectors.
 
 **Cost.** A job with a holdout scans its source once more, and reads only the hashes of stored vectors for that. When the answer changes from one job to the next, the further copies of a row may change sides. The encoding has `copies`, whose absence means that they stay together, as they do for old models.
+
+**Second look.** Read: the decision follows from the frozen rows alone, so faults, clones and replays give the same bits. Run: [copies do change sides](copies-change-sides-when-other-rows-repeat.md) between jobs, which is open.

@@ -16,3 +16,5 @@ Casts, `AT LOCAL`, `current_date`, windows, subqueries and lambdas were tried. C
 
 **Cost.** Where the plan does not tell, as for a function that the query defines, the column is taken to depend on the setting. Two names of one zone count as two zones; two languages count as one if they write dates and numbers alike. For a client with other settings, the model's query is planned once more for each job whose version is scored.
 Nothing can tell in what zone a column was computed before it was stored in a table.
+
+**Second look.** The list was read against every use of the session's zone and language in Trino, and 30 expressions were run, as were a view over `predict`, `EXECUTE IMMEDIATE`, an inline function, a clone, an import and a dropped source. [Three got through](zone-was-read-unseen-inside-calls.md), and are mended; a few, such as `format('%03d', n)`, are still refused where the values would have been the same.

@@ -17,3 +17,5 @@ If the version that the job started with is lost or no longer kept, which in 93e
 The job that must fail is shown in the simulation, and the one that must go on also on the folders of both older releases. `training_batch` cannot be checked in this way: for an iteration of an older release it shows the batch of the right rows.
 
 **Cost.** A job that runs across the upgrade does its work so far twice, and a job with a time loses that much of it. `FrozenQuery` has `mendedEngine`, whose absence means an older release.
+
+**Second look.** Read: the check writes no version and frees none, and a job that it fails keeps them all. Its two gaps are open: [iterations before the oldest version](older-job-is-checked-only-since-its-oldest-version.md), and [`training_batch`](older-batches-are-listed-from-mended-rows.md).

@@ -14,3 +14,5 @@
 A check that is dealt to a node on which the job has no part can still find that node filled by other jobs, and then fails with that message, which is then true.
 
 **Cost.** Such a job has less memory to train in, and may spill more or be refused.
+
+**Second look.** Read. [A run's overdraft](overdraft-took-the-memory-of-a-jobs-checks.md) could take what was set aside, which is mended. On a node that other jobs have filled, a check still fails as any scoring does there, with the documented message, and the job keeps its versions.

@@ -14,3 +14,5 @@
 To number those too would put a `GROUP BY` into every scan of every source.
 
 **Cost.** More sources pay for that `GROUP BY`, among them very large ones without an `id` that have one common row.
+
+**Second look.** Read: a row with fewer copies is on one side by the hash of its values, as was always documented, with the same chance as any other row. Run on 600 MB of vectors, one common row [failed the job](numbering-copies-of-large-vectors-runs-out-of-memory.md), which is open.

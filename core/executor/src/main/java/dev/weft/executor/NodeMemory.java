@@ -63,17 +63,22 @@ public final class NodeMemory {
         notifyAll();
     }
 
+    /** What has been set aside can be lent even if a run has overdrawn the budget, since the run would never give that back. */
     private long lendableBytes() {
-        return budgetBytes
-                - lentBytes
-                - accounts.stream().mapToLong(Account::heldBytes).sum();
+        return Math.max(unheldBytes(), setAsideBytes()) - lentBytes;
     }
 
     /** What runs can have. Loans are made from what has been set aside first. */
     private long freeBytes() {
-        long setAside =
-                accounts.stream().mapToLong(account -> account.setAsideBytes).sum();
-        return lendableBytes() - Math.max(0, setAside - lentBytes);
+        return unheldBytes() - Math.max(setAsideBytes(), lentBytes);
+    }
+
+    private long unheldBytes() {
+        return budgetBytes - accounts.stream().mapToLong(Account::heldBytes).sum();
+    }
+
+    private long setAsideBytes() {
+        return accounts.stream().mapToLong(account -> account.setAsideBytes).sum();
     }
 
     /** What one run holds. */

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /** Runs a test that is marked as a {@link KnownBug}. */
-final class ExpectedFailure implements InvocationInterceptor {
+public final class ExpectedFailure implements InvocationInterceptor {
     @Override
     public void interceptTestMethod(
             Invocation<Void> test, ReflectiveInvocationContext<Method> method, ExtensionContext context) {

@@ -41,6 +41,12 @@ final class SourceSettingsTest {
             "tried", "hour(TRY(from_unixtime(epoch)))",
             "in_a_list", "transform(ARRAY[from_unixtime(epoch)], at -> hour(at))[1]");
 
+    /** In a plan, these have neither a cast nor a column that depends on the zone. */
+    private static final List<String> HIDDEN_READS_OF_THE_ZONE = List.of(
+            "to_unixtime(TRY_CAST(day AS timestamp with time zone))",
+            "to_unixtime(json_value('\"' || CAST(day AS varchar) || '\"', 'lax $' RETURNING timestamp with time zone))",
+            "(SELECT reduce_agg(epoch, BIGINT '0', (total, at) -> total + hour(from_unixtime(at)), (one, other) -> one + other) FROM events)");
+
     private static final Map<String, String> OF_THE_LANGUAGE = Map.of(
             "weekday", "format_datetime(day, 'EEE')",
             "month_name", "date_format(day, '%M')",
@@ -51,6 +57,7 @@ final class SourceSettingsTest {
             "told", "hour(from_unixtime(epoch, 'Asia/Tokyo'))",
             "moved", "hour(from_unixtime(epoch) AT TIME ZONE 'Asia/Tokyo')",
             "recent", "from_unixtime(epoch) > now() - INTERVAL '7' DAY",
+            "waited", "date_diff('minute', from_unixtime(0), greatest(from_unixtime(epoch), from_unixtime(1)))",
             "digits", "date_format(day, '%m') || format_datetime(day, 'yy') || format('%s', y)");
 
     @Test
@@ -90,6 +97,12 @@ final class SourceSettingsTest {
                             .forEach(name -> assertThatThrownBy(() -> sql.value(computing.apply(name)))
                                     .hasMessageContaining(
                                             "Column '%s' of the input depends on your %s", name, reason)));
+
+            for (String midnight : HIDDEN_READS_OF_THE_ZONE) {
+                String input = computing.apply("midnight").replace(OF_THE_ZONE.get("midnight"), midnight);
+                assertThatThrownBy(() -> sql.value(input), midnight)
+                        .hasMessageContaining("Column 'midnight' of the input depends on your time zone");
+            }
 
             String indifferent =
                     "SELECT %s, %s, hour(now()) AS not_read FROM prepared WHERE day < current_date + INTERVAL '999' YEAR"

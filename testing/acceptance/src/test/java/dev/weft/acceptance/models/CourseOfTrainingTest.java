@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,6 +124,28 @@ final class CourseOfTrainingTest {
         assertThat(sql.doubleValue("SELECT holdout_loss FROM repeating_later.versions WHERE version = 200"))
                 .as("the loss of a fair sample, of which 30% are late")
                 .isBetween(0.58, 0.64);
+    }
+
+    /** Only 50 rows with four copies each have a weight, and the model does not move, so its loss tells which of them are held out. */
+    @Test
+    @KnownBug(value = "copies-change-sides-when-other-rows-repeat", failsWith = "the loss once another row repeats")
+    void copiesKeepTheirSidesWhenAnotherRowBeginsToRepeat() {
+        sql.execute("""
+                CREATE TABLE sides AS SELECT sin(IF(n > 4000, 4001 + n % 50, n)) AS x, IF(n > 4000, n % 50, 0) AS y, IF(n > 4000, 1, 0) AS trust
+                FROM TABLE(sequence(1, 4200)) t(n)""");
+        sql.execute("""
+                CREATE MODEL sided WITH (label = 'y', task = 'regression', sample_weight = 'trust', holdout = 0.5, holdout_rows = 0,
+                    validate_every = 1, batch_size = 1024, hidden = ARRAY[], optimizer = 'sgd', learning_rate = 1e-30) AS TABLE sides""");
+        Object first = row(sql, "TRAIN MODEL sided TO VERSION 1").get("holdout_loss");
+
+        sql.execute("INSERT INTO sides SELECT n + 2, 0, 0 FROM TABLE(sequence(1, 100)) t(n)");
+        assertThat(row(sql, "TRAIN MODEL sided TO VERSION 2").get("holdout_loss"))
+                .isEqualTo(first);
+
+        sql.execute("INSERT INTO sides SELECT 2, 0, 0 FROM TABLE(sequence(1, 100))");
+        assertThat(row(sql, "TRAIN MODEL sided TO VERSION 3").get("holdout_loss"))
+                .as("the loss once another row repeats")
+                .isEqualTo(first);
     }
 
     private static void create(String model, String options) {

@@ -1,5 +1,7 @@
 package dev.weft.simulation.time;
 
+import dev.weft.knownbugs.ExpectedFailure;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +24,19 @@ final class RewritingInterceptor implements InvocationInterceptor {
             Invocation<Void> invocation, ReflectiveInvocationContext<Method> call, ExtensionContext context)
             throws Throwable {
         invocation.skip();
+        Invocation<Void> rewritten = () -> {
+            runRewritten(call);
+            return null;
+        };
+        // The method's own interceptors have been skipped with it.
+        if (call.getExecutable().isAnnotationPresent(KnownBug.class)) {
+            new ExpectedFailure().interceptTestMethod(rewritten, call, context);
+        } else {
+            rewritten.proceed();
+        }
+    }
+
+    private static void runRewritten(ReflectiveInvocationContext<Method> call) throws Throwable {
         ClassLoader loader = LOADERS.computeIfAbsent(
                 call.getTargetClass().getAnnotation(InSimulatedTime.class), RewritingLoader::new);
         var constructor = loader.loadClass(call.getTargetClass().getName()).getDeclaredConstructor();

@@ -2,6 +2,7 @@ package dev.weft.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.simulation.time.InSimulatedTime;
 import dev.weft.simulation.training.world.Plant;
 import dev.weft.simulation.training.world.Server;
@@ -50,8 +51,20 @@ final class OlderJobTest {
         }
     }
 
+    @Test
+    @KnownBug(value = "older-job-is-checked-only-since-its-oldest-version", failsWith = "the job's error")
+    void itFailsAlsoIfTheVersionThatItStartedWithIsNoLongerKept() {
+        var cluster = new Cluster();
+        cluster.keepsFirstResult = false;
+        cluster.world.wrongBatchOfOlderRelease = OptionalLong.of(15);
+        assertThat(cluster.train(10, Cluster::upgrade).error())
+                .as("the job's error")
+                .isPresent();
+    }
+
     private static final class Cluster {
         final World world = new World(1);
+        boolean keepsFirstResult = true;
         long versionAtUpgrade;
 
         /** @param start the version that an earlier job makes first, or 0 for no such job */
@@ -64,9 +77,19 @@ final class OlderJobTest {
                 startAll();
                 insist(Statements::rewriteSource);
                 insist(statements -> statements.createOrReplace(
-                        Map.of("label", "y", "hidden", List.of(4L), "batch_size", 8L), 4, 2));
+                        Map.of(
+                                "label",
+                                "y",
+                                "hidden",
+                                List.of(4L),
+                                "batch_size",
+                                8L,
+                                "keep_jobs",
+                                keepsFirstResult ? 1L : 0L),
+                        4,
+                        2));
                 if (start > 0) {
-                    insist(statements -> statements.train(new TrainRequest.ToVersion(start), 5, 0));
+                    insist(statements -> statements.train(new TrainRequest.ToVersion(start), 5, 0, keepsFirstResult));
                     await(() -> !lastJob().isActive());
                 }
                 insist(statements -> statements.train(new TrainRequest.ToVersion(TARGET), 5, 0));

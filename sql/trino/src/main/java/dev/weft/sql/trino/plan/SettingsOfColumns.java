@@ -7,6 +7,7 @@ import dev.weft.sql.spi.query.ClientSetting;
 import io.trino.spi.type.TimeZoneKey;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrUtils;
+import io.trino.sql.ir.Lambda;
 import io.trino.sql.planner.ExpressionExtractor;
 import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.Symbol;
@@ -78,17 +79,19 @@ public final class SettingsOfColumns {
             }
             case AggregationNode groups -> {
                 ofRows.addAll(ofOrder(groups.getGroupingKeys()));
-                groups.getAggregations()
-                        .forEach((column, aggregate) ->
-                                noteSummary(column, SymbolsExtractor.extractUnique(aggregate), ofRows));
+                groups.getAggregations().forEach((column, aggregate) -> {
+                    noteSummary(column, SymbolsExtractor.extractUnique(aggregate), ofRows);
+                    noteLambdas(column, aggregate.getArguments());
+                });
             }
             case WindowNode window -> {
                 Set<ClientSetting> ofFrames = new HashSet<>(ofRows);
                 ofFrames.addAll(ofOrder(window.getPartitionBy()));
                 window.getOrderingScheme().map(OrderingScheme::orderBy).ifPresent(by -> ofFrames.addAll(ofOrder(by)));
-                window.getWindowFunctions()
-                        .forEach((column, function) ->
-                                noteSummary(column, SymbolsExtractor.extractUnique(function), ofFrames));
+                window.getWindowFunctions().forEach((column, function) -> {
+                    noteSummary(column, SymbolsExtractor.extractUnique(function), ofFrames);
+                    noteLambdas(column, function.getArguments());
+                });
             }
             case GroupIdNode sets -> sets.getGroupingColumns().forEach(this::noteCopy);
             case UnnestNode unnest ->
@@ -161,6 +164,13 @@ public final class SettingsOfColumns {
         ofValues.putAll(column, ofRows);
         ofValues.putAll(
                 column, SettingsOfExpressions.holdsAZone(column.type()) ? ofAll(arguments) : ofOrder(arguments));
+    }
+
+    /** Lambdas are the only arguments of an aggregate that are not computed beforehand, as columns. */
+    private void noteLambdas(Symbol column, List<Expression> arguments) {
+        arguments.stream()
+                .filter(Lambda.class::isInstance)
+                .forEach(lambda -> ofValues.putAll(column, expressions.of(lambda)));
     }
 
     private void noteCopy(Symbol column, Symbol original) {

@@ -57,6 +57,15 @@ record SettingsOfExpressions(TimeZoneKey zone, SetMultimap<Symbol, ClientSetting
 
     private static final Set<String> IGNORE_AN_ATTACHED_ZONE = Set.of("to_unixtime", "at_timezone");
 
+    /** These cast their first argument to the type of their result. */
+    private static final Set<String> CAST_INSIDE = Set.of("$try_cast", "$json_value");
+
+    /** These give one of their arguments as it is. */
+    private static final Set<String> CHOOSE_AN_ARGUMENT = Set.of("greatest", "least");
+
+    /** So many of these lie between two instants in any zone. */
+    private static final Pattern UNITS_OF_FIXED_LENGTH = Pattern.compile("(?i)millisecond|second|minute|hour");
+
     private static final Pattern JODA_WORDS = Pattern.compile("[GEaz]|MMM");
     private static final Pattern MYSQL_WORDS = Pattern.compile("%[abMprW]");
 
@@ -105,7 +114,12 @@ record SettingsOfExpressions(TimeZoneKey zone, SetMultimap<Symbol, ClientSetting
             case Call call
             when OperatorNameUtil.isOperatorName(nameOf(call)) ->
                 call.arguments().stream().anyMatch(operand -> operand.type().equals(INTERVAL_YEAR_MONTH));
-            case Call call -> !isCallOf(call, IGNORE_AN_ATTACHED_ZONE);
+            case Call call
+            when nameOf(call).equals("date_diff") ->
+                textOf(call.arguments().getFirst())
+                        .filter(UNITS_OF_FIXED_LENGTH.asMatchPredicate())
+                        .isEmpty();
+            case Call call -> !isCallOf(call, IGNORE_AN_ATTACHED_ZONE) && !isCallOf(call, CHOOSE_AN_ARGUMENT);
             case Cast cast -> !(cast.type() instanceof TimestampWithTimeZoneType);
             case Lambda _ -> true;
             default -> false;
@@ -122,7 +136,9 @@ record SettingsOfExpressions(TimeZoneKey zone, SetMultimap<Symbol, ClientSetting
         // AT LOCAL is planned as if the client had named its own zone.
         boolean atLocal = name.endsWith("at_timezone")
                 && textOf(arguments.getLast()).filter(zone.getId()::equals).isPresent();
-        if (READ_THE_ZONE.contains(name)) {
+        if (READ_THE_ZONE.contains(name)
+                || (CAST_INSIDE.contains(name)
+                        && readsTheZone(arguments.getFirst().type(), call.type()))) {
             settings.add(TIME_ZONE);
         }
         if (atLocal || (ATTACH_THE_ZONE.contains(name) && (!name.equals("from_unixtime") || arguments.size() == 1))) {
