@@ -121,5 +121,5 @@ A file that nothing needs is to be deleted within seconds. Three kinds are kept 
 | Files from before a lost manifest | That manifest, if its disk returns | What names it is dropped or has expired | Nobody knows what it lists |
 | Small files from before a gap in a history | [The lost manifest that fills the gap](bugs/gap-in-a-history-outlasts-the-return-of-its-disks.md) | The manifest is back, or the model is dropped | Only by a list of them in the catalog |
 
-The first is a real loss against earlier releases, where deletion went on in full a minute after a gateway fell silent. On a full disk, a drop now frees nothing until that gateway has been dealt with, and `weft status` says so.
+The first is [an open bug](bugs/drop-frees-nothing-while-a-gateway-is-down.md), and a real loss against earlier releases, where deletion went on in full a minute after a gateway fell silent. On a full disk, a drop now frees nothing until that gateway has been dealt with, and `weft status` says so.
 None of the three keeps a file that is written afterwards, except that each new leader also keeps those that exist when it begins.

@@ -211,4 +211,4 @@ Each seed ran once in each of training's two kinds. The aim was 10,000 schedules
 
 **That failure was the simulator's.** A `ProgressWatch` is a scoped value, which all strands of a schedule share. Since [writers of files tell their watch of progress](bugs/stop-gave-up-a-slow-save.md),
 a save on one node could stamp a gateway's watch with its own node's clock, and the gateway then saw a standstill. `Taps` now keeps each strand's watch apart, and the seed passes. The referee, the faults and the seeds are unchanged.
-Nobody else has checked that correction yet.
+A second reader [found it as strict](testing.md#changes-to-fault-tests).

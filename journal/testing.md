@@ -78,9 +78,9 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `LoneGatewayTest` was rewritten, since a torn entry no longer stops the only gateway | **Stricter.** The old case tore a confirmed entry, and remains with the same demands. Three more kinds of damage were added, the refused log must be untouched, and no revision may be used twice |
 | `RecoveryTest` frees a file and collects before the loss, and no longer recovers once all nodes have started | **Stricter.** Every assertion remains, and one was added. `weft recover` now fails when no gateway waits, so the old order was wrong. The reviewer moved its helpers to `RecoverableCluster`, unchanged |
 | `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **About as strict as it was, which is less than it looks.** `Rig.recoverCatalog` now throws for all but the command's two refusals. But its only caller waits in `Await.until`, which tries again after any exception, as it did on ad0d0f4c. So a crash of the command passes if a later try works, as it always has. The catalog must still come back in time |
-| `StoreNodeTest`, disks that were replaced in turn and return together: the write must be readable once one stand-in folder is back, and not at once | **Awaiting review.** The old demand [cannot be met](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), since no running node has the bytes. The new test also demands that the folders are named, and that nothing is given up meanwhile |
-| `StoreNodeTest`, a collected file beside a lost manifest: the reader holds a pin that has lapsed, where it held none | **Awaiting review.** The assertion is the same, and is made on two nodes. [The reason](bugs/collected-file-is-called-lost-beside-a-lost-manifest.md) is that a reader with no pin cannot be told from one whose file is truly lost |
-| `Disk.flipBits` no longer spares `identity.json` | **Awaiting review.** It is meant to be stricter: either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../docs/design-cluster.md#membership) by design. So does one whose format's digit is flipped to a higher one, which is 2 of a copy's 700 or so bits |
+| `StoreNodeTest`, disks that were replaced in turn and return together: the write must be readable once one stand-in folder is back, and not at once | **Weaker, and the old test is back** beside it, as a known bug. The old demand [cannot be met](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), but it is what was promised, so the test was not wrong. The new one stays, since it also demands that the folders are named, and that nothing is given up meanwhile |
+| `StoreNodeTest`, a collected file beside a lost manifest: the reader holds a pin that has lapsed, where it held none | **As strict.** Every real reader has a pin or a lease, and a new case covers the lease. The assertion is the same, and is made on two nodes. [The reason](bugs/collected-file-is-called-lost-beside-a-lost-manifest.md) is that a reader with no pin cannot be told from one whose file is truly lost |
+| `Disk.flipBits` no longer spares `identity.json` | **Stricter.** As many files are hit, out of as many, though the shuffle picks others for a given seed. And either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../docs/design-cluster.md#membership) by design. So did one whose format's digit was flipped to a higher one, which [is fixed](bugs/flipped-bit-passed-for-a-newer-format.md) |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
 
 The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.
@@ -113,6 +113,10 @@ Four changes around models were read by someone who wrote none of them. The trai
 where any probe, even a failed one, had been enough. No limit, timing, workload or seed changed. The two tests that replaced the known bug of the client's zone are **stricter**: the old one let a refusal or equal scores pass, and they demand a refusal
 for its expression and twelve more, and equal scores for others. `OlderJobTest` is **stricter for jobs, but left `training_batch` untested**, which the known-bug test that it replaced had also covered; that test is back, for [a bug of its own](bugs/older-batches-are-listed-from-mended-rows.md).
 `no-fencing.patch` is **as strict**: one line of context follows a renamed variable, and it applies and removes the same line. The reviewer did not run that planted bug.
+
+The simulation's `Taps` now keeps each strand's `ProgressWatch` apart, after seed 3000660 failed. That is **as strict**, and the old simulator was wrong: in a real process a scoped value belongs to one thread, so no save can stamp a gateway's watch.
+No watch is nested in another, which the tap could not follow, and the referee, the faults and the seeds are the same. Its `World` only gained that map, a witness of probes, and two switches that are off in every schedule. The `World` of the state machine's tests gained slow saves,
+and now lets a test delay the first opening, so the state `OPENING` is really reached: **stricter**. The store's simulation has not changed since 05eff8c7. The reviewer read these changes, and did not rerun that seed.
 
 ## Tests that failed only now and then
 

@@ -17,3 +17,5 @@ While the manifest is only out of reach, the reader is told to retry in any case
 The first test used to read with no pin at all, which no statement does and which cannot be told from the third test's case. It now holds a pin that has lapsed.
 
 **Cost.** Such a read costs a call to every node. A file that is lost together with its manifest is called unreachable while some statement whose pin has lapsed still runs. A read of a file that no holder has may take 8 s to fail while a newer manifest is out of reach.
+
+**Second look.** By reading, a live node that does not answer, or a catalog that does not, gives the advice to retry and never "lost". Nothing was found.

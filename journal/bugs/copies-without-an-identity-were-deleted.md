@@ -13,3 +13,5 @@
 **Fix.** A node does not start on a folder that has copies and no identity, and writes no new identity there. The message names both ways on. That also covers a `store` on a disk of its own beside a system disk that was replaced.
 
 **Cost.** Such a node waits for an operator.
+
+**Second look.** By reading, the check comes before anything is written to the folder, and a folder with either copy of the identity is no new node's. Nothing was found.

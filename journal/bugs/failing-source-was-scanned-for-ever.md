@@ -17,4 +17,4 @@ A query that other queries crowd out is not counted either. On ad0d0f4c the repr
 
 **Cost.** None.
 
-**Second look.** `Diagnosis` and its callers were read for a passing fault that fails a job, and none was found. Retrying beside a dead member was left: that member may be the memory that is lacking, and draining it ends the wait. Two kinds of failure for memory were later found to count as passing: [one beside a waiting `TRAIN`](waiting-train-kept-its-job-from-failing.md), and [one huge array](one-huge-array-kept-a-job-stalled.md).
+**Second look.** `Diagnosis` and its callers were read for a passing fault that fails a job, and none was found. Retrying beside a dead member was left: that member may be the memory that is lacking, and draining it ends the wait. Two kinds of failure for memory were later found to count as passing: [one beside a waiting `TRAIN`](waiting-train-kept-its-job-from-failing.md), and [one huge array](one-huge-array-kept-a-job-stalled.md). An internal error now [also counts beside a member that stays down](dead-member-kept-a-broken-source-retrying.md).

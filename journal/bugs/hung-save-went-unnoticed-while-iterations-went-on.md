@@ -13,3 +13,5 @@
 **Fix.** A save that has [not moved](stop-gave-up-a-slow-save.md) for a minute, or for the time that the slowest disk may need if that is longer, ends the attempt. The node is named and left out.
 
 **Cost.** None.
+
+**Second look.** By reading, a node is left out only by its own measure of a standstill, and each failed attempt doubles the patience, up to 16 minutes, so a slow disk does not fail for ever.

@@ -13,3 +13,5 @@
 **Fix.** A pin whose own announcement has ended is never reported again. Such a pin could already guard no commit.
 
 **Cost.** A statement whose pin has lapsed no longer keeps those of its files that had not been collected yet. It may fail, and says that it can be retried.
+
+**Second look.** By reading, a pin stops claiming only in a round whose snapshot lacks its announcement. That snapshot has every commit that the pin guarded, any later one fails its guard, and a read of a collected file is an error. Nothing was found.

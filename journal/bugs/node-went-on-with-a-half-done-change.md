@@ -22,6 +22,8 @@
 A driver needs no such end: whatever an event throws, from any thread, it closes, and a new one starts from the catalog. Of the changes to copies only the installing is tested, and the opening of a replica is not.
 
 The other loops and handlers still log the error and go on, so that one statement that asks for a huge array ends no node. By reading, they change the catalog only by whole transactions, replace a file by one rename,
-build their state afresh in each round, or belong to one query, scan or attempt, which then fails. The audit log is none of the three: it loses the events that it had taken from its queue, if memory runs out just then.
+build their state afresh in each round, or belong to one query, scan or attempt, which then fails. The audit log [keeps its events until they are written](audit-writer-lost-what-it-had-taken.md).
 
 **Cost.** A node also ends if, at those moments, it cannot get a thread.
+
+**Second look.** By reading, a statement's one huge array fails on its own thread, outside every marked change. The largest thing that one allocates is a transaction, whose size is bounded, so it fails only on a heap that is truly full, which ends a node anyway.

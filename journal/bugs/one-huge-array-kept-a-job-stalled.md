@@ -13,3 +13,5 @@
 **Fix.** `HeapMends` has [the guard judge](waiting-train-kept-its-job-from-failing.md) every split that fails for want of heap. The same job then failed after 13 s, for its memory; that was run by hand, with and without the fix. A scan that is repeated still avoids that node.
 
 **Cost.** None.
+
+**Second look.** By reading, the verdict changes only errors for want of heap that come in a split's own turn. The other mend of that class [could leave memory booked](stopped-task-kept-memory-booked.md), which is fixed.

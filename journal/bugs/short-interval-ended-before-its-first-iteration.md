@@ -14,3 +14,5 @@ From then on it had the 15 s that any job gives nodes which stand still, counted
 **Fix.** A job has trained once all its nodes have finished an iteration.
 
 **Cost.** None.
+
+**Second look.** By reading, a stop, a setback and a source that cannot be sampled each still end that allowance at once. Nothing was found.

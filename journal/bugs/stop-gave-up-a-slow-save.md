@@ -15,3 +15,5 @@ A sync shows no progress, so a save that is under way also gets the time that th
 The tests failed without the fix. No real process was run on a slow disk.
 
 **Cost.** A stop waits that long for a save that hangs, where it waited 5 s. The nodes' reports have one more field.
+
+**Second look.** By reading, a save that stands still stops counting as progress, and a node that falls silent loses the allowance for its sync after 3 s, so the wait has a bound. A stop can still [drop iterations during a long check](stop-during-a-long-check-drops-iterations.md).

@@ -14,3 +14,5 @@
 Real processes gave `FILE_LOST`, and by hand `CANNOT_STORE_FILES`. The tests were not run without the fix.
 
 **Cost.** Three new error codes. Only the client's answer has them: the engine's own record of the query keeps the old one, and so does a failure that crossed one of our own calls between nodes, as in scoring with a model that is spread over several.
+
+**Second look.** By reading, the name is given after the advice to retry or `OUTCOME_UNKNOWN`, and only in the client's answer. Jobs judge by the exception's class, and neither the commands nor the fault checker look at the code. Nothing was found.

@@ -14,4 +14,6 @@ So every try there counted as crowded out, which a job waits out. The other way 
 **Fix.** For the system's own queries, what counts is what the others hold on that node, whether they are clients' or jobs'. Under a tenth of the heap in all, the scan is too large, and the fifth such try fails the job.
 Otherwise it was crowded out, and is repeated however often. A scan that the guard stops must also have a quarter of the heap, where it was half. The test failed without the fix, in both directions.
 
-**Cost.** Memory that belongs to no running query, such as a long statement that is being planned, is still not seen as another's. A scan that meets a heap which is full of it five times without a commit fails its job.
+**Cost.** None.
+
+**Second look.** By reading, [memory that no query holds](heap-of-no-query-failed-a-job.md) and [others' spills](others-spills-failed-a-job.md) could still fail a job, and both are fixed. What a waiting split allocated in its last turn counts as held, so a job can stay stalled for as long as such a query lives, but no longer.

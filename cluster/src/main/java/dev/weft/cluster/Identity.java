@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Records which node a directory belongs to, in which cluster, and the {@link DataFormat} of all that it holds. The
@@ -104,18 +105,22 @@ final class Identity implements AutoCloseable {
             save(Stored.of("n" + randomId(), ""));
             return;
         }
-        List<Stored> sound = new ArrayList<>();
+        List<byte[]> contents = new ArrayList<>();
         IOException failure = new IOException(
                 "it has no sound copy of identity.json. Restore one; or start on an empty folder to join as a new node, which gives up this one's copies of all files");
         for (Path copy : copies) {
             try {
-                parse(Files.readAllBytes(copy)).ifPresent(sound::add);
+                contents.add(Files.readAllBytes(copy));
             } catch (NoSuchFileException _) {
                 // The other copy may do.
             } catch (IOException e) {
                 failure = e;
             }
         }
+        List<Stored> sound = contents.stream()
+                .filter(json -> contents.stream().noneMatch(other -> isFlippedCopyOf(other, json)))
+                .flatMap(json -> parse(json).stream())
+                .toList();
         if (sound.isEmpty()) {
             throw failure;
         }
@@ -125,6 +130,27 @@ final class Identity implements AutoCloseable {
             save(Stored.of(nodeId(), clusterId()));
         } else if (Collections.frequency(sound, stored) < copies.size()) {
             mendCopies();
+        }
+    }
+
+    /**
+     * Whether a copy differs in one bit from another that this release has written. That bit may make it look like a newer
+     * release's. But such a release marks both copies before it writes anything else, so the folder is still ours.
+     */
+    private static boolean isFlippedCopyOf(byte[] other, byte[] json) {
+        if (other.length != json.length
+                || IntStream.range(0, json.length)
+                                .map(index -> Integer.bitCount((other[index] ^ json[index]) & 0xFF))
+                                .sum()
+                        != 1) {
+            return false;
+        }
+        try {
+            return Json.read(other, Stored.class) instanceof Stored ours
+                    && ours.format() == DataFormat.CURRENT
+                    && ours.isSound();
+        } catch (IllegalArgumentException _) {
+            return false;
         }
     }
 

@@ -44,6 +44,22 @@ final class IdentityTest {
         }
     }
 
+    /** Two of those bits raise the number of the format. */
+    @Test
+    void anyBitOfTheFormatMayFlipInEitherCopy() throws IOException {
+        byte[] sound = Files.readAllBytes(first);
+        int digit = Files.readString(first).indexOf("\"format\":") + "\"format\":".length();
+        for (Path copy : List.of(first, spare)) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] flipped = sound.clone();
+                flipped[digit] ^= (byte) (1 << bit);
+                Files.write(copy, flipped);
+                opensAsBefore();
+                assertThat(copy).hasBinaryContent(sound);
+            }
+        }
+    }
+
     @Test
     void withoutASoundCopyNothingIsChanged() throws IOException {
         Files.delete(first);

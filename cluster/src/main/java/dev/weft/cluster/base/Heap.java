@@ -114,7 +114,8 @@ public final class Heap {
         return TENURED.map(pool -> pool.getUsage().getUsed());
     }
 
-    private static long usedBytes() {
+    /** What all objects take, with the garbage since the last collection. */
+    public static long usedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

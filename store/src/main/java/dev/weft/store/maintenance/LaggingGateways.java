@@ -78,12 +78,14 @@ final class LaggingGateways {
         Set<String> stuck = lag.overdue(running);
         Map<String, Long> progressNow = others.stream()
                 .collect(toMap(Member::id, gateway -> cluster.catalog().progressOf(gateway.address())));
+        // The logs may have gone beyond the round's snapshot, but name no file of a lease that has not begun by now.
+        long now = Math.max(snapshot.revision(), cluster.catalog().latest().revision());
         Map<String, Long> next = new HashMap<>();
         for (String id : lagging) {
             // One that is catching up may be abreast, and then stop, at any revision from now on.
             boolean catchingUp = (running.contains(id) && !stuck.contains(id))
                     || !progressNow.get(id).equals(progress.get(id));
-            next.put(id, catchingUp ? snapshot.revision() : bounds.getOrDefault(id, snapshot.revision()));
+            next.put(id, catchingUp ? now : bounds.getOrDefault(id, now));
         }
         bounds = next;
         progress = progressNow;

@@ -12,6 +12,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -484,6 +485,20 @@ final class StoreNodeTest {
         assertThat(copiesOf(later)).isEmpty();
     }
 
+    @Test
+    @KnownBug(value = "drop-frees-nothing-while-a-gateway-is-down", failsWith = "the copies of the dropped table")
+    void aDropFreesItsSpaceWhileAGatewayIsDown() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.table());
+        cluster.start(new Member(
+                        "down", new Address("127.0.0.1", 9), "down", "default", true, false, 1, 1, Member.State.ACTIVE))
+                .close();
+        drop("t");
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(copiesOf(file)).as("the copies of the dropped table").isEmpty();
+    }
+
     /** The gateway comes back for long enough to be sent the log, but is never heard from. */
     @Test
     void aGatewayThatIsTakenForDownKeepsTheFilesOfTheLogThatItWasSent() throws IOException {
@@ -508,6 +523,34 @@ final class StoreNodeTest {
         assertThat(copiesOf(unnamed)).isEmpty();
     }
 
+    /** The gateway is sent a commit after a round has taken its snapshot, and before the round looks at its progress. */
+    @Test
+    void aGatewayThatIsTakenForDownKeepsTheFilesThatItWasSentDuringARound() throws IOException {
+        AtomicLong progress = new AtomicLong();
+        AtomicReference<Runnable> duringTheRound = new AtomicReference<>(() -> {});
+        ClusterNode leader = cluster.addNode();
+        Catalog catalog = overriding(Catalog.class, leader.catalog(), "progressOf", () -> {
+            duringTheRound.getAndSet(() -> {}).run();
+            return progress.get();
+        });
+        nodes.add(open(overriding(ClusterNode.class, leader, "catalog", () -> catalog)));
+        start(1);
+        cluster.start(new Member(
+                "silent", new Address("127.0.0.1", 9), "silent", "default", true, false, 1, 1, Member.State.ACTIVE));
+        runMaintenanceBeyondTheGracePeriod();
+
+        AtomicReference<FileRef> named = new AtomicReference<>();
+        duringTheRound.set(() -> {
+            named.set(commit("sent", CopyPlacement.table()));
+            progress.incrementAndGet();
+        });
+        runMaintenance();
+        drop("sent");
+        runMaintenanceBeyondTheGracePeriod();
+
+        assertThat(copiesOf(named.get())).hasSize(2);
+    }
+
     @Test
     void nodesThatAllLackTheirDisksTakeNoWriteUntilWhatIsLostHasBeenDropped() throws IOException {
         start(2);
@@ -522,6 +565,26 @@ final class StoreNodeTest {
         drop("old");
         runMaintenance();
         assertThat(copiesOf(commit("new", CopyPlacement.table()))).hasSize(3);
+    }
+
+    @Test
+    @KnownBug(value = "writes-are-lost-if-disks-replaced-in-turn-return-together", failsWith = "is lost")
+    void aWriteStaysReadableWhenDisksThatWereMislaidInTurnReturnTogether() throws IOException {
+        start(2);
+        commit("old", CopyPlacement.table());
+        List<Member> withDisks = List.of(self(0), self(1));
+        for (int node = 0; node < 2; node++) {
+            replaceDisks(node);
+            runMaintenance();
+        }
+        FileRef file = commit("new", CopyPlacement.table());
+
+        for (int node = 0; node < 2; node++) {
+            nodes.set(node, open(cluster.start(withDisks.get(node))));
+        }
+        runMaintenance();
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
     }
 
     /** The only copies are then in folders on which no node runs, so nothing can read them before one of those is back. */

@@ -1,12 +1,15 @@
 package dev.weft.sql.trino;
 
 import static io.trino.spi.StandardErrorCode.EXCEEDED_SPILL_LIMIT;
+import static io.trino.spi.StandardErrorCode.OUT_OF_SPILL_SPACE;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.base.DiskReserve;
+import dev.weft.sql.trino.heap.SplitAllocation;
 import io.trino.FeaturesConfig;
 import io.trino.memory.context.LocalMemoryContext;
 import io.trino.operator.SpillContext;
+import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.BlockEncodingSerde;
 import io.trino.spi.type.Type;
@@ -16,13 +19,21 @@ import io.trino.spiller.SingleStreamSpiller;
 import io.trino.spiller.SingleStreamSpillerFactory;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Holds queries' spills to the {@link DiskReserve}. Trino looks at the disk only when it begins a file. */
 final class BoundedSpills implements SingleStreamSpillerFactory {
     private final SingleStreamSpillerFactory files;
     private final DiskReserve reserve;
     private final LongSupplier spilledOnNode;
+    private final Supplier<Optional<QueryId>> currentQueryOfTheSystem;
+
+    /** What each of the system's own queries has on the disk. */
+    private final Map<QueryId, Long> spilledByQuery = new ConcurrentHashMap<>();
 
     @Inject
     BoundedSpills(
@@ -33,36 +44,62 @@ final class BoundedSpills implements SingleStreamSpillerFactory {
         this(
                 CheckedSpiller.around(files, blocks),
                 DiskReserve.under(config.getSpillerSpillPaths().getFirst()),
-                spills.getSpillSpaceTracker()::getCurrentBytes);
+                spills.getSpillSpaceTracker()::getCurrentBytes,
+                SplitAllocation::currentQueryOfTheSystem);
     }
 
-    BoundedSpills(SingleStreamSpillerFactory files, DiskReserve reserve, LongSupplier spilledOnNode) {
+    BoundedSpills(
+            SingleStreamSpillerFactory files,
+            DiskReserve reserve,
+            LongSupplier spilledOnNode,
+            Supplier<Optional<QueryId>> currentQueryOfTheSystem) {
         this.files = files;
         this.reserve = reserve;
         this.spilledOnNode = spilledOnNode;
+        this.currentQueryOfTheSystem = currentQueryOfTheSystem;
     }
 
     @Override
     public SingleStreamSpiller create(
             List<Type> types, SpillContext query, LocalMemoryContext memory, boolean parallel) {
+        Optional<QueryId> owner = currentQueryOfTheSystem.get();
         SpillContext bounded = bytes -> {
             if (bytes > 0) {
-                admit(bytes);
+                admit(bytes, owner);
             }
             query.updateBytes(bytes);
+            owner.ifPresent(id -> spilledByQuery.compute(id, (_, before) -> {
+                long now = (before == null ? 0 : before) + bytes;
+                return now == 0 ? null : now;
+            }));
         };
         return files.create(types, bounded, memory, parallel);
     }
 
-    private void admit(long bytes) {
+    private void admit(long bytes, Optional<QueryId> owner) {
         try {
             reserve.admitScratch(bytes, spilledOnNode.getAsLong());
         } catch (IOException e) {
+            if (owner.filter(this::isCrowdedOut).isPresent()) {
+                throw new TrinoException(
+                        OUT_OF_SPILL_SPACE,
+                        "Other files leave the query no room to spill to a node's disk (%s)".formatted(e.getMessage()),
+                        e);
+            }
             throw new TrinoException(
                     EXCEEDED_SPILL_LIMIT,
                     "The query does not fit in a node's memory, and cannot spill more to its disk (%s); sort or join fewer rows, or free some space"
                             .formatted(e.getMessage()),
                     e);
         }
+    }
+
+    /**
+     * A job fails if its scan exceeds a limit time and again, so it matters whose fault a full disk is. It is not the scan's if
+     * others have a tenth of the spills, or if the disk was nearly full before.
+     */
+    private boolean isCrowdedOut(QueryId query) {
+        long own = spilledByQuery.getOrDefault(query, 0L);
+        return own < DiskReserve.BYTES || own < spilledOnNode.getAsLong() / 10 * 9;
     }
 }

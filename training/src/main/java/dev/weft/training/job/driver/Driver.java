@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -73,6 +74,7 @@ final class Driver implements AutoCloseable {
     private final JobGoal goal;
     private final JobStateMachine jobStateMachine;
     private final ActivityWatch activityWatch;
+    private final Attendance attendance;
     private final Errands sampling = new Errands();
 
     /** All other commands that are under way. They are cancelled, and replaced, by each try to end the job. */
@@ -110,6 +112,7 @@ final class Driver implements AutoCloseable {
                         .orElse(JobGoal.NONE));
         this.jobStateMachine = new JobStateMachine(goal, job.attempt() > 0);
         this.activityWatch = new ActivityWatch(cluster.clock());
+        this.attendance = new Attendance(cluster.membership(), cluster.clock());
         noteEarlierStall();
     }
 
@@ -228,14 +231,14 @@ final class Driver implements AutoCloseable {
     /** Runs a command, and answers it whatever happens, unless it has been cancelled. */
     private void ask(Errands group, Supplier<DriverEvent> call, Function<Throwable, DriverEvent> setback) {
         group.start(() -> {
-            boolean allWereUp = cluster.membership().areAllAlive();
+            Predicate<Throwable> counts = attendance.beforeWork();
             try {
                 answer(group, activityWatch.during(call));
             } catch (RuntimeException | StackOverflowError e) {
-                answer(group, eventFor(e, setback.apply(e), allWereUp, group));
+                answer(group, eventFor(e, setback.apply(e), counts, group));
             } catch (Error e) {
                 // The thread's handler then logs the error, and ends the node if it was for lack of memory.
-                answer(group, eventFor(e, setback.apply(e), allWereUp, group));
+                answer(group, eventFor(e, setback.apply(e), counts, group));
                 throw e;
             }
         });
@@ -247,7 +250,7 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    private DriverEvent eventFor(Throwable failure, DriverEvent setback, boolean allWereUp, Errands group) {
+    private DriverEvent eventFor(Throwable failure, DriverEvent setback, Predicate<Throwable> counts, Errands group) {
         Diagnosis diagnosis = Diagnosis.of(failure);
         if (!group.isCancelled()) {
             log(diagnosis, failure);
@@ -256,7 +259,7 @@ final class Driver implements AutoCloseable {
         DriverEvent fatal = new DriverEvent.FailedForGood(diagnosis.reason());
         return switch (diagnosis.outlook()) {
             case PASSING -> setback;
-            case SUSPECT -> allWereUp && cluster.membership().areAllAlive() ? suspect : setback;
+            case SUSPECT -> counts.test(failure) ? suspect : setback;
             // Sampling reads only the source and the encoding. Other commands also read files that a new attempt makes
             // again.
             case LOST -> setback instanceof DriverEvent.NotFed ? fatal : suspect;

@@ -3,6 +3,7 @@ package dev.weft.training.job.control;
 import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.knownbugs.KnownBug;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -247,6 +248,21 @@ final class JobEndingTest {
                 .isEmpty();
         assertThat(secondsOfJudging(new DriverEvent.Watched(true, false), true)).hasValue(16);
         assertThat(secondsOfJudging(new DriverEvent.Watched(false, true), true)).hasValue(0);
+    }
+
+    /** The scan gets on, and would be over in a minute. */
+    @Test
+    @KnownBug(value = "stop-during-a-long-check-drops-iterations", failsWith = "the last version after the stop")
+    void aStopDuringALongScanForHeldOutRowsLosesNoIteration() {
+        World world = new World(3, new JobGoal(NONE, NONE, SELDOM, CHECK_EVERY));
+        world.runUntil(() -> world.iteration > 5);
+        world.commitMillis = 60_000;
+        world.runUntil(() -> world.iteration > CHECK_EVERY + 5);
+        world.commitMillis = 20;
+        world.watched = Optional.of(new DriverEvent.Watched(true, false));
+        world.tell(new DriverEvent.StopRequested());
+        world.runToTheEnd();
+        assertThat(world.committed()).as("the last version after the stop").isGreaterThanOrEqualTo(CHECK_EVERY);
     }
 
     @Test

@@ -309,8 +309,9 @@ final class SourceDatabase implements SourceEngine {
                 throw new FeedException("The model's query failed: " + e.getRawMessage(), e);
             }
             String message = "Cannot read the model's source: " + e.getRawMessage();
-            throw OVER_A_LIMIT.contains(e.getErrorCode()) || isUnexplained(e)
-                    ? new SuspectFailure(message, e)
+            boolean overALimit = OVER_A_LIMIT.contains(e.getErrorCode());
+            throw overALimit || isUnexplained(e)
+                    ? new SuspectFailure(message, overALimit, e)
                     : new ClusterException(message, e);
         }
     }

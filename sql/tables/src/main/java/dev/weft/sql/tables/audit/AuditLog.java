@@ -65,7 +65,7 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
     }
 
     private void write(AuditStream stream, AuditQueue queue) {
-        byte[] lines = queue.take();
+        byte[] lines = queue.waiting();
         if (lines.length == 0) {
             return;
         }
@@ -77,10 +77,10 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
         }
         try {
             folder.append(file.name(), file.bytes(), ByteBuffer.wrap(lines), System.currentTimeMillis());
+            queue.remove(lines.length);
             openFiles.put(stream, new OpenFile(file.name(), file.bytes() + lines.length));
         } catch (IOException e) {
             LOG.warn("Cannot write the audit log, and will try again: %s", e.toString());
-            queue.giveBack(lines);
         }
     }
 

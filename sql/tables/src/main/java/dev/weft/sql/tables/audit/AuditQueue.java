@@ -58,24 +58,22 @@ final class AuditQueue {
         }
     }
 
-    /** Removes the lines that are waiting. */
-    synchronized byte[] take() {
+    /** The lines that are waiting. They stay here until they are {@linkplain #remove removed}, so no failure can lose them. */
+    synchronized byte[] waiting() {
         if (!skipped.isEmpty() && countsDue.passed()) {
             countsDue = Deadline.after(COUNTING_PERIOD, clock);
             skipped.values().forEach(count -> append(Json.toBytes(count)));
             skipped.clear();
         }
-        byte[] taken = lines.toByteArray();
-        lines = new ByteArrayOutputStream();
-        return taken;
+        return lines.toByteArray();
     }
 
-    /** Puts back lines that could not be written. */
-    synchronized void giveBack(byte[] taken) {
-        byte[] later = lines.toByteArray();
-        lines.reset();
-        lines.writeBytes(taken);
-        lines.writeBytes(later);
+    /** Removes so many bytes of the oldest lines, which have been written. */
+    synchronized void remove(int bytes) {
+        byte[] all = lines.toByteArray();
+        var later = new ByteArrayOutputStream();
+        later.write(all, bytes, all.length - bytes);
+        lines = later;
     }
 
     private void count(String sender, AuditEvent event) {

@@ -35,7 +35,7 @@ final class AuditLimitsTest {
         }
         queue.add(change("ann"));
 
-        List<AuditEvent> lines = parse(queue.take());
+        List<AuditEvent> lines = parse(take(queue));
         assertThat(lines).hasSizeLessThan(5_000).anyMatch(line -> line.user().equals("ann") && line.skipped() == 0);
         assertThat(lines.stream()
                         .filter(line -> line.user().equals("mallory"))
@@ -52,11 +52,25 @@ final class AuditLimitsTest {
             for (int stranger = 0; stranger < 500; stranger++) {
                 queue.add(AuditEvent.of(AuditStream.STRANGERS, null, "10.0.%d.%d".formatted(second, stranger)));
             }
-            bytes += queue.take().length;
+            bytes += take(queue).length;
             nanos += Duration.ofSeconds(1).toNanos();
         }
         assertThat(bytes)
                 .isBetween(100 * AuditStream.STRANGERS.bytesPerSecond, 160 * AuditStream.STRANGERS.bytesPerSecond);
+    }
+
+    @Test
+    void linesStayInTheQueueUntilTheyAreWrittenWhateverBecomesOfTheirWriter() {
+        var queue = new AuditQueue(AuditStream.CHANGES, clock);
+        queue.add(change("ann"));
+        queue.waiting();
+        queue.add(change("bob"));
+        byte[] secondTry = queue.waiting();
+        queue.add(change("cy"));
+        queue.remove(secondTry.length);
+
+        assertThat(parse(secondTry)).extracting(AuditEvent::user).containsExactly("ann", "bob");
+        assertThat(parse(queue.waiting())).extracting(AuditEvent::user).containsExactly("cy");
     }
 
     @Test
@@ -87,6 +101,12 @@ final class AuditLimitsTest {
 
         assertThat(kept).hasSizeLessThanOrEqualTo(4000).startsWith("/*").endsWith("DROP TABLE t");
         assertThat(new String(kept.getBytes(UTF_8), UTF_8)).isEqualTo(kept);
+    }
+
+    private static byte[] take(AuditQueue queue) {
+        byte[] lines = queue.waiting();
+        queue.remove(lines.length);
+        return lines;
     }
 
     private static AuditEvent change(String user) {

@@ -30,7 +30,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -66,15 +68,25 @@ public final class HeapGuard {
     private final Provider<SqlTaskManager> tasks;
     private final MemoryPool pool;
     private final Supplier<EngineCaches> caches;
+    private final ToLongFunction<HeapGuard> objectBytes;
     private volatile Runnable letGo = () -> {};
     private volatile Consumer<TrinoException> failPlanning = _ -> {};
     private long lastStopNanos;
 
     @Inject
     HeapGuard(Provider<SqlTaskManager> tasks, LocalMemoryManager memory, Injector trino) {
+        this(tasks, memory, trino, HeapGuard::measureObjects);
+    }
+
+    HeapGuard(
+            Provider<SqlTaskManager> tasks,
+            LocalMemoryManager memory,
+            Injector trino,
+            ToLongFunction<HeapGuard> objectBytes) {
         this.caches = Suppliers.memoize(() -> new EngineCaches(trino));
         this.tasks = tasks;
         this.pool = memory.getMemoryPool();
+        this.objectBytes = objectBytes;
     }
 
     /** Names something more to do before any query is stopped, which frees memory that is only kept for convenience. */
@@ -225,6 +237,12 @@ public final class HeapGuard {
         return Heap.liveBytes();
     }
 
+    /** What the live objects themselves take, however badly they lie in the heap. */
+    private long measureObjects() {
+        liveBytesWithoutCaches();
+        return Heap.usedBytes();
+    }
+
     /** Another thread does it, since one that holds a cache's lock may be waiting for this guard. */
     private void clearCaches() {
         CompletableFuture.runAsync(
@@ -263,17 +281,23 @@ public final class HeapGuard {
                 .collect(toMap(holding -> TaskId.valueOf(holding.getKey()).queryId(), Map.Entry::getValue, Long::sum));
     }
 
-    /** The most that all other queries hold here, those that have been stopped included. */
-    private long bytesBeside(QueryId query) {
+    /** The most that some queries hold here, those that have been stopped included. */
+    private long bytesOf(Predicate<QueryId> queries) {
         long counted = countedBytes().entrySet().stream()
-                .filter(holding -> !holding.getKey().equals(query))
+                .filter(holding -> queries.test(holding.getKey()))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
         return counted
                 + splits.stream()
-                        .filter(split -> !split.task().queryId().equals(query))
+                        .filter(split -> queries.test(split.task().queryId()))
                         .mapToLong(SplitAllocation::bytes)
                         .sum();
+    }
+
+    /** Whether other queries hold much here, or half of the heap is held by what is no query, such as a statement's planning. */
+    private boolean isCrowdedOut(QueryId query) {
+        return bytesOf(other -> !other.equals(query)) >= CROWDING_BYTES
+                || objectBytes.applyAsLong(this) - bytesOf(query::equals) > Heap.BYTES / 2;
     }
 
     /** Fails the stopped query's tasks directly, since splits that are blocked would never come to a check. */
@@ -308,7 +332,7 @@ public final class HeapGuard {
     private TrinoException blame(SplitAllocation culprit) {
         TaskId task = culprit.task();
         if (!culprit.ofClient()) {
-            return bytesBeside(task.queryId()) < CROWDING_BYTES ? tooLarge() : crowdedOut();
+            return isCrowdedOut(task.queryId()) ? crowdedOut() : tooLarge();
         }
         boolean alone = splits.stream()
                 .noneMatch(split -> split.ofClient() && !split.task().queryId().equals(task.queryId()));

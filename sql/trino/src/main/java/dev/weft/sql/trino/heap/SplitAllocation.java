@@ -2,7 +2,9 @@ package dev.weft.sql.trino.heap;
 
 import com.sun.management.ThreadMXBean;
 import io.trino.execution.TaskId;
+import io.trino.spi.QueryId;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -37,6 +39,13 @@ public final class SplitAllocation {
     /** Whether the current thread is running a split. */
     public static boolean isInTurn() {
         return CURRENT.isBound();
+    }
+
+    /** The query whose split the current thread runs, unless that is a client's. */
+    public static Optional<QueryId> currentQueryOfTheSystem() {
+        return isInTurn() && !CURRENT.get().ofClient
+                ? Optional.of(CURRENT.get().task.queryId())
+                : Optional.empty();
     }
 
     <T> T during(Supplier<T> work) {

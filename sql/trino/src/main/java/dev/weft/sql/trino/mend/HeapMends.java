@@ -4,7 +4,10 @@ import dev.weft.sql.trino.heap.HeapGuard;
 import io.airlift.slice.Slice;
 import io.trino.execution.buffer.PageSerializer;
 import io.trino.execution.buffer.PageSplitterUtil;
+import io.trino.operator.OperatorContext;
+import io.trino.operator.output.PagePartitioner;
 import io.trino.spi.Page;
+import io.trino.spi.metrics.Metrics;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +33,25 @@ public final class HeapMends {
             copies.add(HeapGuard.ifThereIsRoom(() -> serializer.serialize(piece)));
         }
         return copies;
+    }
+
+    /**
+     * An operator that fails while it sends its last pages never hands their buffers back. Their memory is booked to the task,
+     * and would stay so after its end.
+     */
+    @Mend("operator/output/PagePartitioner.prepareForRelease")
+    public static Metrics sendLastPages(MethodHandle original, PagePartitioner buffers, OperatorContext operator)
+            throws Throwable {
+        try {
+            return (Metrics) original.invoke(buffers, operator);
+        } catch (RuntimeException | Error failure) {
+            try {
+                buffers.close();
+            } catch (RuntimeException _) {
+                // Closing sends what is left, and gives the memory back whether or not that works.
+            }
+            throw failure;
+        }
     }
 
     /** An operator that asks for one huge array fails with the JVM's error, which says neither what to do nor whose fault it is. */

@@ -19,7 +19,9 @@ final class HeapGuardTest {
     private static final TaskId OTHER = TaskId.valueOf("other.0.0.0");
 
     private final LocalMemoryManager memory = new LocalMemoryManager(new NodeMemoryConfig());
-    private final HeapGuard guard = new HeapGuard(null, memory, null);
+    private long bytesOfNoQuery = Heap.BYTES / 3;
+    private final HeapGuard guard = new HeapGuard(
+            null, memory, null, _ -> bytesOfNoQuery + memory.getMemoryPool().getReservedBytes());
 
     @Test
     void aJobsScanIsTooLargeAlsoBesideTheStatementThatWaitsForTheJob() {
@@ -34,6 +36,12 @@ final class HeapGuardTest {
     void itIsCrowdedOutByAClientOrAnotherJobThatHoldsMemory(boolean ofClient) {
         guard.watch(OTHER, ofClient);
         memory.getMemoryPool().reserve(OTHER, "rows", Heap.BYTES / 5);
+        assertThat(refusalOfTheScan()).isEqualTo(CLUSTER_OUT_OF_MEMORY.toErrorCode());
+    }
+
+    @Test
+    void itIsCrowdedOutByMemoryThatNoQueryHolds() {
+        bytesOfNoQuery = Heap.BYTES / 3 * 2;
         assertThat(refusalOfTheScan()).isEqualTo(CLUSTER_OUT_OF_MEMORY.toErrorCode());
     }
 

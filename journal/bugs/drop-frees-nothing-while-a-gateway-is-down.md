@@ -1,0 +1,16 @@
+# While a gateway is down, dropping an older table frees no space
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** open
+- **Reproduction:** none
+- **Test:** `StoreNodeTest.aDropFreesItsSpaceWhileAGatewayIsDown`
+- **Known issue:** While a gateway is down, dropping a table or a model that is older than its outage frees no space, even on a full disk. Bring that gateway back, or replace or drain it.
+
+**How it showed.** By reading, and then in the test. [P90](../promises.md) says that a full disk gets its space back within seconds, and earlier releases went on deleting a minute after a gateway fell silent.
+
+**Cause.** It is the price of [another fix](recover-found-its-files-collected.md). A recovery may go on from that gateway's catalog, which still names the table, so its files are kept.
+
+**Fix.** None that is safe. The files that an operator would drop for room are the very ones that such a recovery needs, and nobody can know beforehand that none will come. The old bug lost confirmed data, and was worse. Draining or replacing the gateway is how an operator says that none will.
+
+**Cost.** None.

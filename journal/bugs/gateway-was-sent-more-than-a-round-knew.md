@@ -1,0 +1,15 @@
+# Files were collected that a gateway which was taken for down had just been told of
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `StoreNodeTest.aGatewayThatIsTakenForDownKeepsTheFilesThatItWasSentDuringARound`
+
+**How it showed.** By reading, and then in the test, which fails without the fix. A gateway is sent a commit in the midst of a round of maintenance, and nothing after it. Once the table was dropped its files went, and a recovery from that gateway [would have lacked them](recover-found-its-files-collected.md).
+
+**Cause.** The round saw that the gateway's log had grown, but took its own, older snapshot for how far that could be.
+
+**Fix.** The bound is the leader's revision after it has looked at the logs. A lease begins before any commit names its files, so that covers commits which are still under way, too.
+
+**Cost.** None.
