@@ -116,5 +116,4 @@ Nothing was measured there again.
 
 ## Not done
 
-- Gateways still ask for a node's memory over HTTP, with a token that a node with a far-off clock refuses. Its memory is then not watched.
 - The scans that feed training are restarted after the same five seconds of silence as any other, however far they have come.

@@ -141,7 +141,15 @@ Each package is now a part, and runs its classes in the order of their names.
 
 The fault `hostile-clients` now also sends three of the statements in `Excess`, which are those that once ended a node or stopped other users, and lasts until they have been sent in full, for at most 45 s. They are drawn after the two attacks and from
 the fault's own random numbers, so a seed gives the same faults, victims and attacks as before. No test of the suite and no planted bug uses that fault. Left out are the replacing of a catalog's key, which only `admin` may do, and silent connections to the ports between
-nodes, which are no statements. `FullHeapTest`, `WideValuesTest` and `WideForeignRowsTest` share `SmallestNodes`, which asserts all that each did, and three cases of `HostileClientsTest` share one wait for a paused thread. **These changes await review.**
+nodes, which are no statements. `FullHeapTest`, `WideValuesTest` and `WideForeignRowsTest` share `SmallestNodes`, which asserts all that each did, and three cases of `HostileClientsTest` share one wait for a paused thread.
+
+Somebody else then read those changes. `hostile-clients` is **stricter**: it sends its two attacks as before, lasts at least as long, and no rule was loosened. Nothing checks that an excess was sent in full, which is only printed. The reviewer did not run it.
+`SmallestNodes` is **as strict**. So are the three cases of `HostileClientsTest`: two wait for the same signs as before, now on any node, and the third, which was expected to fail, must now find its thread asleep within the function.
+`HungryQueriesTest.soDoesOneThatOnlyTheNodeMeets` is **as strict**: the gateway now refuses its old program, and the new one must meet the same assertions, among them that the gateway accepted it.
+
+The long night's new check of the disks (6590de52) replaced one that counted two copies for three and knew neither log, and so could never pass. It was **weaker than it needed to be, and is repaired**. It judged the catalog's whole folder by the rise of its peak,
+which can understate a leak by nearly half, and it added the audit log's unused allowance to the 0.5 MB. Now only the log's segments count by their peak, no node may hold over 7,000 entries in them, and the audit log may not exceed its allowance at all.
+The reading of the folders was tried on a night that was under way, but no night has been run with this check, and nobody but its author has read it.
 
 `HungryQueriesTest.soDoesOneThatOnlyTheNodeMeets` has another program, since the gateway now refuses the old one. It lies in wait beyond the iterations that the gateway tries, and the assertions are the same. **This awaits review.**
 

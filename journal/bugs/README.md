@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 299, 287 are fixed and 12 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 306, 291 are fixed and 15 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -310,6 +310,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| CRASH | [The constants of a short statement filled the heap while it was planned](computed-constants-filled-the-heap.md) |  | fixed |
 | CRASH | [Copies of one large value filled the heap between two checkpoints](copies-of-one-large-value-ended-nodes.md) |  | fixed |
 | CRASH | [Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind](each-new-key-leaked-a-connector.md) | E18 | fixed |
 | CRASH | [One import with a header of millions of objects ended the gateway](header-of-an-import-ended-the-gateway.md) | G19 | fixed |
@@ -331,18 +332,24 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [One `GROUP BY` with an aggregate whose state is large from the start ended every node](states-of-aggregates-ended-nodes.md) | G18 | fixed |
 | CRASH | [A task that was stopped while it sent its last pages kept their memory booked for good](stopped-task-kept-memory-booked.md) |  | fixed |
 | CRASH | [The losses of uncommitted iterations filled the leading gateway's heap](uncommitted-losses-filled-the-leader.md) | C17 | fixed |
+| HANG | [A few users together can hold every slot for scans or for large results](a-few-users-together-hold-up-the-rest.md) |  | **open** |
 | HANG | [One `GROUP BY` left G1's heap without a free region, and the node neither answered nor ended](heap-without-free-regions-hung-the-node.md) |  | fixed |
 | HANG | [`SELECT beta_cdf(1e30, 1e30, 0.5)` froze a whole node for 19 s](one-function-froze-the-node.md) | G9 | fixed |
 | HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
+| PROMISE | [The memory of a node with a far-off clock was not watched](far-off-clock-hid-a-nodes-memory.md) |  | fixed |
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
+| PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |
+| PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | **open** |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
+| PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
+| PROMISE | [`OPTIMIZE` refused a table that held a row which would be refused as a new one](table-with-a-huge-row-could-not-be-optimized.md) |  | fixed |
 | PROMISE | [A node that could not start a thread ended saying that its heap was full](want-of-threads-was-blamed-on-the-heap.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |

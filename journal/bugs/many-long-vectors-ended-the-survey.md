@@ -10,6 +10,8 @@
 
 **Cause.** A survey keeps exact moments for each element of each vector, outside the engine's accounts. The length of a vector was limited, but not their number.
 
-**Fix.** `SourceProfile` refuses a source with more numbers in a row than the heap has kilobytes. A model of 480,000 inputs, just below that, was still created on the smallest heap. We saw such statements end nodes without the fix, but did not run the tests themselves without it.
+**Fix.** `SourceProfile` refuses a source with more numbers in a row than the heap has kilobytes. A model of 480,000 inputs, just below that, was still created on the smallest heap. We saw such statements end nodes without the fix.
 
 **Cost.** A model with over half a million inputs needs nodes with more than the smallest heap.
+
+**Second look.** By reading, only the survey of a new model has this limit, so existing models train and score as before. With the limit taken out the test failed, since the gateway no longer answered.

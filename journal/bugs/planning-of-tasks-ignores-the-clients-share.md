@@ -13,3 +13,5 @@
 **Fix.** Once the planning of a client's task has used two seconds of processor time, a second `TurnRunner` takes it over. That has a rotation of its own, and pauses for the quota as the turns of clients' splits do. The test failed without the fix, as a known bug, when it looked at five dumps of the threads; it now waits for one that shows the pause.
 
 **Cost.** A task that takes over two seconds to plan is planned more slowly while its node trains.
+
+**Second look.** Read, and nothing found. A planning that is held has given up its place and its core among those that training's scans use, and the system's own tasks are never taken over.

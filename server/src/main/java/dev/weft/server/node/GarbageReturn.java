@@ -18,7 +18,11 @@ final class GarbageReturn {
     /** If so much were live, the pause could look like a failure. The collector comes by itself before long. */
     private static final long OLD_BYTES_MAX = 600 << 20;
 
+    /** Collecting more live data than this takes over a second, after which the other gateways choose a new leader. */
+    private static final long LIVE_BYTES_MAX = 180 << 20;
+
     private long leastOldBytes = Long.MAX_VALUE;
+    private boolean hasCollected;
 
     static BackgroundLoop start() {
         return BackgroundLoop.start("garbage-return", () -> PERIOD, new GarbageReturn()::look);
@@ -27,8 +31,10 @@ final class GarbageReturn {
     void look() {
         Heap.oldBytes().ifPresent(old -> {
             leastOldBytes = Math.min(leastOldBytes, old);
-            if (old - leastOldBytes >= GAINED_BYTES_MIN && old <= OLD_BYTES_MAX) {
+            boolean tooMuchIsLive = hasCollected && leastOldBytes > LIVE_BYTES_MAX;
+            if (old - leastOldBytes >= GAINED_BYTES_MIN && old <= OLD_BYTES_MAX && !tooMuchIsLive) {
                 Heap.shrink();
+                hasCollected = true;
                 leastOldBytes = Heap.oldBytes().orElseThrow();
             }
         });

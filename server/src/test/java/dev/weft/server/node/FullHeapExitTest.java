@@ -3,6 +3,7 @@ package dev.weft.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Indivisible;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -74,6 +75,19 @@ final class FullHeapExitTest {
         }
     }
 
+    /** Takes arrays until the heap counts as full, as a query does under its guard. An error ends it with another status. */
+    static final class Heedful {
+        private static final List<byte[]> KEPT = new ArrayList<>(1000);
+
+        static void main(String[] arguments) {
+            Heap.keepSpareRegions();
+            while (!Heap.isFull()) {
+                KEPT.add(new byte[Integer.parseInt(arguments[0])]);
+            }
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
     /** Asks for a thread whose stack no system can give. */
     static final class Threadless {
         static void main(String[] arguments) {
@@ -131,6 +145,11 @@ final class FullHeapExitTest {
     }
 
     @Test
+    void suchAHeapCountsAsFullBeforeAnAllocationFails() throws Exception {
+        assertThat(run(Heedful.class, "G1", "2900000", "128m").status()).isZero();
+    }
+
+    @Test
     void aProcessThatCannotMakeAThreadDoesNotBlameItsHeap() throws Exception {
         Ending ending = run(Threadless.class, "Serial", "", "128m");
 
@@ -149,7 +168,7 @@ final class FullHeapExitTest {
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms" + firstHeap,
                         "-Xmx128m",
-                        "-XX:G1HeapRegionSize=" + (program == Swamped.class ? "8m" : "1m"),
+                        "-XX:G1HeapRegionSize=" + (program == Swamped.class || program == Heedful.class ? "8m" : "1m"),
                         "-XX:+Use" + collector + "GC",
                         "-cp",
                         System.getProperty("java.class.path"),

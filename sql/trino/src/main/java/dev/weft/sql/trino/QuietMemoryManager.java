@@ -2,13 +2,12 @@ package dev.weft.sql.trino;
 
 import com.google.inject.Inject;
 import dev.weft.sql.trino.admission.RestartYoungestQuery;
+import dev.weft.sql.trino.task.host.MemoryCalls;
 import dev.weft.sql.trino.task.placed.RunningTasks;
-import io.airlift.http.client.HttpClient;
 import io.airlift.json.JsonCodec;
 import io.trino.execution.LocationFactory;
 import io.trino.execution.scheduler.NodeSchedulerConfig;
 import io.trino.memory.ClusterMemoryManager;
-import io.trino.memory.ForMemoryManager;
 import io.trino.memory.LowMemoryKiller;
 import io.trino.memory.LowMemoryKiller.ForTaskLowMemoryKiller;
 import io.trino.memory.MemoryInfo;
@@ -29,7 +28,7 @@ import org.weakref.jmx.MBeanExporter;
 public final class QuietMemoryManager extends ClusterMemoryManager {
     @Inject
     QuietMemoryManager(
-            @ForMemoryManager HttpClient http,
+            MemoryCalls calls,
             RunningTasks tasks,
             LocationFactory locations,
             MBeanExporter exporter,
@@ -40,7 +39,7 @@ public final class QuietMemoryManager extends ClusterMemoryManager {
             MemoryManagerConfig memory,
             NodeSchedulerConfig scheduler) {
         super(
-                http,
+                calls,
                 new BusyNodes(tasks),
                 locations,
                 exporter,

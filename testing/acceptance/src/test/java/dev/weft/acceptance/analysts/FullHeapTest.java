@@ -67,6 +67,20 @@ final class FullHeapTest {
         }
     }
 
+    /** Each takes the place of the one that it is computed from, so the forty that end as numbers are never held together. */
+    @Test
+    void largeConstantsAreRefusedOnlyIfThePlanWouldKeepThem() {
+        List<String> texts = IntStream.range(0, 40)
+                .mapToObj("rpad('%d', 4000000, 'x')"::formatted)
+                .toList();
+
+        assertThatThrownBy(() -> sql.rows("SELECT name FROM tpch.tiny.nation WHERE strpos(name, %s) > 0"
+                        .formatted(String.join(") > 0 OR strpos(name, ", texts))))
+                .hasMessageContaining("constants exceed the memory limit");
+        assertThat(sql.longValue(texts.stream().collect(joining(") + length(", "SELECT length(", ")"))))
+                .isEqualTo(160_000_000);
+    }
+
     /** The builders of all hundred fields grow at the same row. */
     @Test
     void aConstantThatIsCastToWideRowsEndsNoNode() {

@@ -120,6 +120,46 @@ final class SharingTest {
         }
     }
 
+    @Test
+    void theMemoryOfBusyWorkersIsWatched() {
+        leaveUnread("watched", ENDLESS);
+
+        awaitKnowledgeOfFreeMemory(cluster);
+    }
+
+    /** The engine's own requests get nowhere here, as they do when a far-off clock makes a node refuse their token. */
+    @Test
+    void thatNeedsNoToken() throws SQLException {
+        try (LocalCluster single = LocalCluster.of(1)
+                        .threads(1)
+                        .memory("1536M")
+                        .javaOptions("-Dweft.trino.memory-manager.http-client.http-proxy=127.0.0.1:1")
+                        .start();
+                Sql reader = single.connect();
+                Statement statement = reader.connection().createStatement()) {
+            statement.executeQuery(ENDLESS);
+
+            awaitKnowledgeOfFreeMemory(single);
+        }
+    }
+
+    private static void awaitKnowledgeOfFreeMemory(LocalCluster busy) {
+        Await.until("the gateway knows what is free", () -> {
+            URLConnection request = busy.server(0)
+                    .resolve("/v1/integrations/gateway/metrics")
+                    .toURL()
+                    .openConnection();
+            request.setRequestProperty("X-Trino-User", "admin");
+            try (InputStream metrics = request.getInputStream()) {
+                return new ObjectMapper()
+                                .readTree(metrics)
+                                .get("totalFreeBytes")
+                                .asLong()
+                        > 0;
+            }
+        });
+    }
+
     /** Each takes over half of a node's memory for queries, cannot spill, and has no estimate to be queued by. */
     @Test
     void queriesThatDoNotFitTogetherAllFinish() {

@@ -1,9 +1,11 @@
 package dev.weft.acceptance.analysts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +54,21 @@ final class WideForeignRowsTest {
                 .isEqualTo(1000);
     }
 
+    /** The longest list would take 250 MB if the longest word stood in each of its places, as it does in the second file. */
+    @Test
+    void aLongListIsRefusedOnlyIfItReallyHoldsLongTexts() throws IOException, SQLException {
+        String documents = """
+                SELECT id, list_transform(range(IF(id = 7, 50000, 20)), k -> %s) words FROM range(1000) t(id)""";
+        write("documents", documents.formatted("IF(id = 5 AND k = 3, repeat('u', 5000), 'w' || k % 50)"));
+        write("repeating", documents.formatted("IF(id = 7, repeat('u', 5000), 'w' || k % 50)"));
+
+        assertThat(sql.longValue(
+                        "SELECT count(*) FROM folders.main.documents, UNNEST(words) u(word) WHERE length(word) < 4"))
+                .isEqualTo(50_000 + 999 * 20 - 1);
+        assertThatThrownBy(() -> sql.rows("SELECT max(cardinality(words)) FROM folders.main.repeating"))
+                .hasMessageContaining("its rows may be too large");
+    }
+
     /** The narrow rows let the reader's batches grow to thousands of rows. */
     @Test
     void aRunOfWideRowsAfterNarrowOnesIsReadInSmallBatches() {
@@ -61,6 +78,21 @@ final class WideForeignRowsTest {
 
         assertThat(sql.longValue("SELECT cardinality(a) FROM tables.main.skewed WHERE id = 20000"))
                 .isEqualTo(8000);
+    }
+
+    /** The last batch of 1,800 rows asks for one array of 720 MB, so the heap is never really full. */
+    @Test
+    @KnownBug(value = "lookup-of-a-wide-row-of-orc-fails", failsWith = "the lookup in ORC")
+    void soIsOneInAFileOfOrc() {
+        sql.execute("""
+                CREATE TABLE tables.main.orc WITH (format = 'ORC') AS SELECT 100 * high + low id, a
+                FROM (SELECT high, flatten(repeat(repeat(BIGINT '0', IF(high < 82, 1, 10000)), 5)) a FROM UNNEST(sequence(0, 99)) h(high)),
+                    UNNEST(sequence(0, 99)) l(low)""");
+
+        assertThatCode(() -> assertThat(sql.longValue("SELECT cardinality(a) FROM tables.main.orc WHERE id = 9000"))
+                        .isEqualTo(50_000))
+                .as("the lookup in ORC")
+                .doesNotThrowAnyException();
     }
 
     private static void write(String table, String query) throws IOException, SQLException {

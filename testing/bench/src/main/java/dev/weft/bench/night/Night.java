@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,9 @@ public final class Night implements Callable<Integer> {
 
     /** What one statement may add to one gateway's audit log. */
     private static final double AUDIT_KILOBYTES_MAX = 0.8;
+
+    /** The catalog's log is cut every 4,096 entries, and keeps 1,024 and the rest of their segment. */
+    private static final int CATALOG_ENTRIES_MAX = 7000;
 
     private static final Duration READING_INTERVAL = Duration.ofMinutes(1);
     private static final Pattern THIRD_COPY =
@@ -200,7 +204,7 @@ public final class Night implements Callable<Integer> {
                     .results()
                     .forEach(copy ->
                             thirdCopyMillisByVersion.put(Long.valueOf(copy.group(1)), Long.valueOf(copy.group(2))));
-            DiskUse disk = DiskUse.of(node);
+            DiskUse disk = DiskUse.of(node.dir());
             allDisks = allDisks.plus(disk);
             print(
                     "%s: %d MB resident, %d threads, %d open files, %d MB on disk",
@@ -212,6 +216,7 @@ public final class Night implements Callable<Integer> {
         }
         gauges.add("disk_kilobytes", allDisks.all());
         gauges.add("catalog_kilobytes", allDisks.catalog());
+        gauges.add("catalog_entries", allDisks.catalogEntries());
         gauges.add("audit_kilobytes", allDisks.audit());
         gauges.add("beside_logs_kilobytes", allDisks.besideTheLogs());
     }
@@ -273,20 +278,27 @@ public final class Night implements Callable<Integer> {
 
     /**
      * Appends explain their own files' blocks, and statements their lines in the audit log. The catalog's log grows until it
-     * is cut, so it counts by how much higher it gets in the second half of the night than in the first.
+     * is cut, so it counts by how much higher it gets in the second half of the night than in the first. That can understate its
+     * growth by half, so it must also be cut in time.
      */
     private void judgeDisks(int gateways, double minutesApart) {
-        double auditRate = gauges.growth("audit_kilobytes") / minutesApart;
-        double diskRate = auditRate
-                + (gauges.growth("beside_logs_kilobytes") + gauges.riseOfPeak("catalog_kilobytes")) / minutesApart;
+        double diskRate =
+                (gauges.growth("beside_logs_kilobytes") + gauges.riseOfPeak("catalog_kilobytes")) / minutesApart;
         double appendRate = TABLE_COPIES * gauges.growth("appended_tables_kilobytes") / minutesApart;
-        double statementRate = Math.min(auditRate, gateways * 60 * (rate + 1) * AUDIT_KILOBYTES_MAX);
         judge(
-                diskRate - appendRate - statementRate <= KILOBYTES_A_MINUTE_MAX,
-                "the disks grew by %.0f kB a minute, of which appends explain %.0f and audited statements %.0f",
+                diskRate - appendRate <= KILOBYTES_A_MINUTE_MAX,
+                "beside the audit log, the disks grew by %.0f kB a minute, of which appends explain %.0f",
                 diskRate,
-                appendRate,
+                appendRate);
+        double auditRate = gauges.growth("audit_kilobytes") / minutesApart;
+        double statementRate = gateways * 60 * (rate + 1) * AUDIT_KILOBYTES_MAX;
+        judge(
+                auditRate <= statementRate,
+                "the audit log grew by %.0f kB a minute, and statements explain up to %.0f",
+                auditRate,
                 statementRate);
+        long entries = Collections.max(gauges.readings().get("catalog_entries"));
+        judge(entries <= CATALOG_ENTRIES_MAX, "the catalog's log held up to %d entries in closed segments", entries);
     }
 
     private void judgeJob(Sql sql) {

@@ -2,6 +2,7 @@ package dev.weft.sql.models.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.query.QueryEstimate;
 import io.trino.spi.statistics.DoubleRange;
 import java.util.LinkedHashMap;
@@ -41,6 +42,15 @@ final class SourceSlicerTest {
         assertThat(conditions(250, sql -> estimate(sql, 1000 * share(sql), sql.contains("\"id\" >=") ? 0 : 1)))
                 .hasSize(4)
                 .allMatch(condition -> condition.contains("customer"));
+    }
+
+    /** Any condition on the key would halve what its join holds. */
+    @Test
+    @KnownBug(value = "source-joined-by-text-is-not-sliced", failsWith = "the slices of a join by text")
+    void aSourceWhoseOnlyKeyIsTextIsSlicedToo() {
+        assertThat(conditions(500, sql -> new QueryEstimate(5000, sql.contains("WHERE") ? 500 : 1000, 0, Map.of())))
+                .as("the slices of a join by text")
+                .hasSizeGreaterThan(1);
     }
 
     private static List<String> conditions(double heldBytesMax, Function<String, QueryEstimate> estimates) {

@@ -1,16 +1,22 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.trino.heap.FoldedConstants;
 import dev.weft.sql.trino.heap.HeapGuard;
 import io.airlift.slice.Slice;
+import io.trino.Session;
 import io.trino.execution.buffer.PageSerializer;
 import io.trino.execution.buffer.PageSplitterUtil;
 import io.trino.operator.OperatorContext;
 import io.trino.operator.output.PagePartitioner;
 import io.trino.spi.Page;
 import io.trino.spi.metrics.Metrics;
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Constant;
+import io.trino.sql.ir.Expression;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Brings the large allocations of the engine's own operators before the {@link HeapGuard}. */
 public final class HeapMends {
@@ -52,6 +58,18 @@ public final class HeapMends {
             }
             throw failure;
         }
+    }
+
+    /** Trino computes every constant of a statement while it plans, and keeps them all, whatever their size. */
+    @Mend("sql/ir/optimizer/rule/EvaluateCall.apply")
+    public static Object countConstant(
+            MethodHandle original, Object rule, Expression call, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        var folded = (Optional<?>) original.invoke(rule, call, session, symbols, bindings);
+        if (folded.orElse(null) instanceof Constant result) {
+            FoldedConstants.note(session.getQueryId(), ((Call) call).arguments(), result);
+        }
+        return folded;
     }
 
     /** An operator that asks for one huge array fails with the JVM's error, which says neither what to do nor whose fault it is. */

@@ -80,7 +80,12 @@ public final class LiveNodes implements InternalNodeManager {
     }
 
     public Address addressOf(InternalNode each) {
-        return each instanceof Other other ? other.member : self();
+        return addressIfOther(each).orElseGet(this::self);
+    }
+
+    /** It is empty for this node itself. */
+    public static Optional<Address> addressIfOther(InternalNode each) {
+        return each instanceof Other other ? Optional.of(other.member) : Optional.empty();
     }
 
     /** Records that one node could not reach another. For a while, one of the two gets no new tasks. */

@@ -8,13 +8,16 @@ import dev.weft.sql.preempt.CheckpointAgent;
 import io.trino.likematcher.LikeMatcher;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The agent's changes to classes, without starting a node. {@code HostileClientsTest} cancels real queries. */
@@ -57,17 +60,39 @@ final class CheckpointAgentTest {
 
     @Test
     void anEmptyLoopStops() {
-        assertThatThrownBy(() -> runInterrupted(0)).hasRootCauseInstanceOf(CancellationException.class);
+        assertThatThrownBy(() -> runInterrupted(endlessLoopAfter(0)))
+                .hasRootCauseInstanceOf(CancellationException.class);
     }
 
     @Test
     void aLoopWithNoRoomForACheckpointIsNotLoaded() {
-        assertThatThrownBy(() -> runInterrupted(65_531)).isInstanceOf(ClassFormatError.class);
+        assertThatThrownBy(() -> runInterrupted(endlessLoopAfter(65_531))).isInstanceOf(ClassFormatError.class);
     }
 
-    /** Makes a class with an endless loop after so many idle instructions, and runs it on an interrupted thread. */
-    private static void runInterrupted(int padding) throws ReflectiveOperationException {
-        byte[] endless = ClassFile.of()
+    @Test
+    void theMakingOfALargeArrayStopsAndThatOfASmallOneDoesNot() throws ReflectiveOperationException {
+        assertThatThrownBy(() -> runInterrupted(makingAnArray(8193)))
+                .hasRootCauseInstanceOf(CancellationException.class);
+        runInterrupted(makingAnArray(8192));
+    }
+
+    private static Consumer<CodeBuilder> makingAnArray(int length) {
+        return code -> code.loadConstant(length).newarray(TypeKind.BYTE).pop().return_();
+    }
+
+    private static Consumer<CodeBuilder> endlessLoopAfter(int idleInstructions) {
+        return code -> {
+            for (int each = 0; each < idleInstructions; each++) {
+                code.nop();
+            }
+            Label start = code.newBoundLabel();
+            code.goto_(start);
+        };
+    }
+
+    /** Makes a class with such a method, and runs it on an interrupted thread. */
+    private static void runInterrupted(Consumer<CodeBuilder> body) throws ReflectiveOperationException {
+        byte[] plain = ClassFile.of()
                 .build(
                         ClassDesc.of(GENERATED),
                         type -> type.withFlags(ClassFile.ACC_PUBLIC)
@@ -75,14 +100,8 @@ final class CheckpointAgentTest {
                                         "run",
                                         ConstantDescs.MTD_void,
                                         ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
-                                        code -> {
-                                            for (int each = 0; each < padding; each++) {
-                                                code.nop();
-                                            }
-                                            Label start = code.newBoundLabel();
-                                            code.goto_(start);
-                                        }));
-        byte[] code = Objects.requireNonNull(transformed(GENERATED, endless));
+                                        body));
+        byte[] code = Objects.requireNonNull(transformed(GENERATED, plain));
         Class<?> loaded = new ClassLoader(CheckpointAgent.class.getClassLoader()) {
             Class<?> define() {
                 return defineClass(GENERATED, code, 0, code.length);

@@ -50,6 +50,9 @@ final class ChunkInspection {
     private long widestEntry;
     private long allTextBytes;
 
+    /** It is null unless the column has lists of texts, and a dictionary. The reader refuses a second one. */
+    private DictionaryUses uses;
+
     ChunkInspection(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column, long pageBytesMax) {
         this.pageBytesMax = pageBytesMax;
         this.file = file;
@@ -173,14 +176,12 @@ final class ChunkInspection {
         return column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0;
     }
 
-    /**
-     * The most memory that one row can take. A dictionary's entry may stand in every place of a list, but other text is
-     * used once.
-     */
+    /** The most memory that one row can take. Text that is not from the dictionary is used once. */
     private long rowBytes() {
         double values = longestRow.values();
+        double entries = uses == null ? values * widestEntry : uses.bytesOf(longestRow.values());
         return (long)
-                (values * (width() + BYTES_BESIDE_VALUE + widestEntry) + Math.min(values * widestValue, allTextBytes));
+                (values * (width() + BYTES_BESIDE_VALUE) + entries + Math.min(values * widestValue, allTextBytes));
     }
 
     private int width() {
@@ -207,7 +208,12 @@ final class ChunkInspection {
         require(count >= 0 && count <= header.getUncompressed_page_size(), "a dictionary is cut short");
         if (text) {
             ByteBuffer entries = expand(header, file.read(start, header.getCompressed_page_size()));
-            widestEntry = Math.max(widestEntry, plainLengths(entries).getMax());
+            widestEntry = Math.max(
+                    widestEntry,
+                    plainLengths(entries.duplicate().order(LITTLE_ENDIAN)).getMax());
+            if (column.getMaxRepetitionLevel() > 0 && uses == null) {
+                uses = new DictionaryUses(entries);
+            }
         }
         return Math.max(header.getUncompressed_page_size(), (long) count * width());
     }
@@ -230,6 +236,9 @@ final class ChunkInspection {
             case DELTA_BYTE_ARRAY -> noteText(deltaLengths(values, page.count()), suffixLengths(values, page.count()));
             default -> 0;
         };
+        if (uses != null && page.encoding().name().endsWith("DICTIONARY")) {
+            uses.add(values, page.count());
+        }
         return Math.max(size, expanded);
     }
 

@@ -45,7 +45,7 @@ public record Sinks(Store store, Executor executor, long heapBytesEach) implemen
             ConnectorTableExecuteHandle handle,
             Optional<ConnectorTableCredentials> credentials,
             ConnectorPageSinkId id) {
-        return sink((WriteHandle) handle);
+        return new TableSink((WriteHandle) handle, TableSink.Rows.STORED, store, executor, heapBytesEach);
     }
 
     @Override
@@ -59,6 +59,6 @@ public record Sinks(Store store, Executor executor, long heapBytesEach) implemen
     }
 
     private TableSink sink(WriteHandle write) {
-        return new TableSink(write, store, executor, heapBytesEach);
+        return new TableSink(write, TableSink.Rows.NEW, store, executor, heapBytesEach);
     }
 }

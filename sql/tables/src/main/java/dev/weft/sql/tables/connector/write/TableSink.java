@@ -45,6 +45,7 @@ final class TableSink implements ConnectorPageSink {
     private static final long SMALL_TABLE_BYTES = 64 << 20;
 
     private final WriteHandle write;
+    private final Rows rows;
     private final Store store;
     private final Executor executor;
     private final long heapBytesMax;
@@ -64,8 +65,15 @@ final class TableSink implements ConnectorPageSink {
      */
     private record Slot(long partition, int bucket) {}
 
-    TableSink(WriteHandle write, Store store, Executor executor, long heapBytesMax) {
+    /** Where the appended rows come from. Those that the table already holds are never refused, whatever rules have come since. */
+    enum Rows {
+        NEW,
+        STORED
+    }
+
+    TableSink(WriteHandle write, Rows rows, Store store, Executor executor, long heapBytesMax) {
         this.write = write;
+        this.rows = rows;
         this.store = store;
         this.executor = executor;
         this.heapBytesMax = heapBytesMax;
@@ -81,6 +89,14 @@ final class TableSink implements ConnectorPageSink {
 
     @Override
     public CompletableFuture<?> appendPage(Page page) {
+        if (rows == Rows.NEW) {
+            judge(page);
+        }
+        copy(page);
+        return NOT_BLOCKED;
+    }
+
+    private void judge(Page page) {
         RowSizes.requireStorable(page);
         // The engine checks this too, in the plan, where a faulty rule can remove the check.
         List<TableColumn> columns = write.definition().columns();
@@ -95,8 +111,6 @@ final class TableSink implements ConnectorPageSink {
                                 + columns.get(channel).name());
             }
         }
-        copy(page);
-        return NOT_BLOCKED;
     }
 
     /** Writes rows that the table already holds, without judging them again. */

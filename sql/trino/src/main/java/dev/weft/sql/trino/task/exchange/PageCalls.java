@@ -2,45 +2,29 @@ package dev.weft.sql.trino.task.exchange;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.util.concurrent.AbstractFuture;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.trino.heap.HeapGuard;
+import dev.weft.sql.trino.task.host.CallsInPlaceOfHttp;
 import dev.weft.sql.trino.task.host.TaskHost;
 import dev.weft.sql.trino.task.host.TaskHost.Cursor;
 import dev.weft.sql.trino.task.host.TaskHost.Output;
 import dev.weft.sql.trino.task.host.TaskHost.Progress;
 import dev.weft.sql.trino.task.host.TaskHosts;
-import io.airlift.http.client.HttpClient;
 import io.airlift.http.client.HttpStatus;
 import io.airlift.http.client.Request;
-import io.airlift.http.client.RequestStats;
-import io.airlift.http.client.ResponseHandler;
 import io.airlift.http.client.StatusResponseHandler.StatusResponse;
-import io.airlift.http.client.StreamingResponse;
 import io.trino.execution.TaskId;
 import io.trino.operator.HttpPageBufferClient.PagesResponse;
 import java.util.List;
 
 /**
  * Stands in for HTTP beneath Trino's exchanges, which keep their own flow control. They make only two requests: {@code GET
- * TASK/results/BUFFER/TOKEN} and {@code DELETE TASK/results/BUFFER}. Each gets what its handler would have parsed.
+ * TASK/results/BUFFER/TOKEN} and {@code DELETE TASK/results/BUFFER}.
  */
-record PageCalls(TaskHosts hosts, HeapGuard heap, ResultSlots.Claim claim, long bytesMax) implements HttpClient {
+record PageCalls(TaskHosts hosts, HeapGuard heap, ResultSlots.Claim claim, long bytesMax)
+        implements CallsInPlaceOfHttp {
     @Override
-    @SuppressWarnings("unchecked")
-    public <T, E extends Exception> HttpResponseFuture<T> executeAsync(Request request, ResponseHandler<T, E> handler) {
-        Answer<T> answer = new Answer<>();
-        Thread.startVirtualThread(() -> {
-            try {
-                answer.set((T) call(request));
-            } catch (RuntimeException | Error e) {
-                answer.setException(e);
-            }
-        });
-        return answer;
-    }
-
-    private Object call(Request request) {
+    public Object call(Request request) {
         TaskHost host = hosts.at(Address.parse(request.getUri().getAuthority()));
         List<String> path =
                 Splitter.on('/').omitEmptyStrings().splitToList(request.getUri().getPath());
@@ -66,45 +50,5 @@ record PageCalls(TaskHosts hosts, HeapGuard heap, ResultSlots.Claim claim, long 
                 output.pages(),
                 progress.complete(),
                 progress.failed());
-    }
-
-    @Override
-    public <T, E extends Exception> T execute(Request request, ResponseHandler<T, E> handler) {
-        throw new UnsupportedOperationException("An exchange never waits");
-    }
-
-    @Override
-    public StreamingResponse executeStreaming(Request request) {
-        throw new UnsupportedOperationException("An exchange never waits");
-    }
-
-    @Override
-    public RequestStats getStats() {
-        return new RequestStats();
-    }
-
-    @Override
-    public boolean isClosed() {
-        return false;
-    }
-
-    @Override
-    public void close() {}
-
-    private static final class Answer<T> extends AbstractFuture<T> implements HttpResponseFuture<T> {
-        @Override
-        protected boolean set(T value) {
-            return super.set(value);
-        }
-
-        @Override
-        protected boolean setException(Throwable failure) {
-            return super.setException(failure);
-        }
-
-        @Override
-        public String getState() {
-            return isDone() ? "done" : "waiting";
-        }
     }
 }

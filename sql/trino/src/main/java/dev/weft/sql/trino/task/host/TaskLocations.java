@@ -3,6 +3,7 @@ package dev.weft.sql.trino.task.host;
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.sql.trino.nodes.LiveNodes;
 import io.airlift.http.server.HttpServerInfo;
 import io.trino.execution.TaskId;
 import io.trino.node.InternalNode;
@@ -27,5 +28,10 @@ public final class TaskLocations extends HttpLocationFactory {
     @Override
     public URI createLocalTaskLocation(TaskId task) {
         return of(self, task);
+    }
+
+    @Override
+    public URI createMemoryInfoLocation(InternalNode node) {
+        return URI.create("http://" + LiveNodes.addressIfOther(node).orElse(self));
     }
 }

@@ -13,14 +13,21 @@ import java.util.function.Supplier;
 public final class TaskService {
     private final LocalTaskHost host;
     private final TaskCalls taskCalls;
+    private final MemoryCalls memoryCalls;
     private final PlanningThreads heavy;
     private final OrphanedTaskReaper orphanedTaskReaper;
 
     @Inject
-    TaskService(LocalTaskHost host, TaskCalls taskCalls, PlanningThreads heavy, OrphanedTaskReaper orphanedTaskReaper) {
+    TaskService(
+            LocalTaskHost host,
+            TaskCalls taskCalls,
+            MemoryCalls memoryCalls,
+            PlanningThreads heavy,
+            OrphanedTaskReaper orphanedTaskReaper) {
         this.orphanedTaskReaper = orphanedTaskReaper;
         this.host = host;
         this.taskCalls = taskCalls;
+        this.memoryCalls = memoryCalls;
         this.heavy = heavy;
     }
 
@@ -50,6 +57,7 @@ public final class TaskService {
             return null;
         });
         rpc.handle(TaskCalls.PING, _ -> self);
+        memoryCalls.serve();
     }
 
     /**
