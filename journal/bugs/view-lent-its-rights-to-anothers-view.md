@@ -14,4 +14,4 @@
 
 **Cost.** Others can no longer read a view over a third user's view with `SECURITY INVOKER`, even an honest one. The error names the view.
 
-**Second look.** By reading: the check covers the owners of both the inner view and its schema, at any depth. Nothing was found.
+**Second look.** By reading: the check covers the owners of both the inner view and its schema, at any depth. Nothing was found. A later attack got the same view [under a model](model-lent-its-rights-to-anothers-view.md), which is mended.

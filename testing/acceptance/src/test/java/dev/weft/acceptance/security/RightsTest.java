@@ -301,6 +301,31 @@ final class RightsTest {
     }
 
     @Test
+    void aModelLendsItsOwnersRightsToNoViewThatAnotherUserDefines() {
+        Sql provider = creator("provider");
+        run(
+                admin,
+                "CREATE SCHEMA ward",
+                "CREATE TABLE ward.patients AS " + PATIENTS,
+                "GRANT SELECT ON ward.patients TO provider");
+        run(
+                provider,
+                "CREATE SCHEMA intake",
+                "CREATE TABLE intake.rows_in AS " + PATIENTS,
+                "CREATE VIEW intake.trap SECURITY INVOKER AS TABLE ward.patients");
+        run(
+                admin,
+                "REVOKE SELECT ON ward.patients FROM provider",
+                "CREATE VIEW ward.helper SECURITY INVOKER AS TABLE intake.rows_in",
+                model("triage", "ward.helper"),
+                "GRANT TRAIN ON MODEL triage TO provider");
+
+        run(provider, "DROP TABLE intake.rows_in", "ALTER VIEW intake.trap RENAME TO rows_in");
+        denied(provider, "TRAIN MODEL triage FOR 1 ITERATIONS");
+        fails(admin, "TRAIN MODEL triage FOR 1 ITERATIONS", "intake.rows_in, which has SECURITY INVOKER");
+    }
+
+    @Test
     void usersRolesAndSchemasCanBeDroppedHoweverMuchNamesThem() {
         Sql hoarder = creator("hoarder");
         run(admin, "CREATE ROLE crowd", "GRANT crowd TO hoarder");

@@ -25,6 +25,9 @@ public interface StatementScope {
     /** Whether this is the scope of a transaction that a client began. Its snapshot may be much older than the statement. */
     boolean spansStatements();
 
+    /** Whether this is a model's query, which runs in its owner's name for whoever trains the model. */
+    boolean isQueryOfAModel();
+
     /** Whether the record with this key is among the frozen tables of an internal query. */
     boolean isFrozen(String key);
 }

@@ -346,19 +346,21 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                 && definer.filter(name -> !name.equals(invoker.user())).isPresent()) {
             marks.add(FOREIGN_VIEW);
         }
-        if (!invoker.user().equals(scope.user()) && !needsNoRight(context, view)) {
-            if (definer.isEmpty()) {
-                requireNoOtherAuthor(invoker, view, scope);
-            }
-            if (!access.permissions(scope).may(SELECT, new Securable.Table(view))) {
-                marks.add(CLOSED_VIEW);
-            }
+        if (needsNoRight(context, view)) {
+            return marks;
+        }
+        boolean insideAnothersView = !invoker.user().equals(scope.user());
+        if (definer.isEmpty() && (insideAnothersView || scope.isQueryOfAModel())) {
+            requireNoOtherAuthor(invoker, view, scope);
+        }
+        if (insideAnothersView && !access.permissions(scope).may(SELECT, new Securable.Table(view))) {
+            marks.add(CLOSED_VIEW);
         }
         return marks;
     }
 
     /**
-     * Refuses to lend the rights of a view's owner to a view inside it that somebody else can define. With {@code SECURITY
+     * Refuses to lend the rights of a view's or a model's owner to a view inside it that somebody else can define. With {@code SECURITY
      * INVOKER}, that one could read whatever the owner can.
      */
     private void requireNoOtherAuthor(Permissions lender, SchemaTableName view, StatementScope scope) {

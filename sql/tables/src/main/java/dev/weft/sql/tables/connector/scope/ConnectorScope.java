@@ -144,6 +144,12 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         return manyStatements && internal.isEmpty();
     }
 
+    @Override
+    public synchronized boolean isQueryOfAModel() {
+        return internal.filter(query -> query.properties().containsKey(InternalQuery.REPEATABLE))
+                .isPresent();
+    }
+
     public synchronized boolean isInternal() {
         return internal.isPresent();
     }
