@@ -14,4 +14,4 @@
 
 **Cost.** A new table's files are looked up twice. A creation that is withdrawn reports an unknown outcome. Dropping an Iceberg table needs room for one empty file. A gateway that dies between publishing such a commit and withdrawing it leaves a table that was never confirmed and that lacks files, which is [an open bug](unconfirmed-table-outlives-its-gateway.md).
 
-**Second look.** The withdrawal of an Iceberg creation could itself [delete the next table](withdrawn-creation-deleted-the-next-table.md), which a test showed and which is mended, while by reading that of a Parquet folder cannot, since a table that lacks a listed file cannot be dropped.
+**Second look.** The withdrawal of an Iceberg creation could itself [delete the next table](withdrawn-creation-deleted-the-next-table.md), which a test showed and which is mended, while by reading that of a Parquet folder cannot, since a table that lacks a listed file cannot be dropped. That reading overlooked [a drop that is already under way](slow-withdrawal-took-the-next-folders-manifest.md).

@@ -13,3 +13,5 @@
 **Fix.** A drop of a folder of Parquet has a marker of `ChangeMarkers` too. No creation begins while one is there, and none is confirmed unless, after its commit, it sees no marker and then its own manifest. The bug was shown by the steps above; the test has the same steps, but expects the refusal.
 
 **Cost.** A drop lists the folder twice, and a creation twice more. A gateway that dies in a drop leaves the marker, which must be deleted by hand before that name is used again, as for Iceberg.
+
+**Second look.** A [withdrawal](slow-withdrawal-took-the-next-folders-manifest.md) could still delete the next manifest, and the marker [stayed longer than it had to](dead-drop-blocked-a-folders-name.md). Both were shown by tests, and are mended.

@@ -478,6 +478,44 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    /** A gateway that dies while it deletes a dropped table's rows leaves what others see while that request is held back. */
+    @Test
+    void aDropThatHasOnlyFilesLeftToDeleteKeepsNoTableFromTakingItsName() throws IOException {
+        try (var lake = Warehouse.attach("vacated", "parquet", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            var drop = heldAt(relay, "\\.parquet</Key>\\s*</Object>", lake, "DROP TABLE #.t");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            relay.release();
+            drop.join();
+
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
+    /** The creation is held just before it withdraws its commit, which a slow drop of an earlier table then does for it. */
+    @Test
+    void aSlowWithdrawalTakesNoConfirmedFolderOfParquetWithIt() throws IOException {
+        try (var lake = Warehouse.attach("recalled", "parquet", "s3");
+                var first = new HoldingRelay(relay.endpoint());
+                var dropping = new HoldingRelay(s3.endpoint())) {
+            var create = heldAt(first, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            var drop = heldAt(dropping, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
+            lake.execute("DROP TABLE t");
+            relay.hold(Pattern.compile("DELETE \\S*_weft_files.json"));
+            first.release();
+            Await.until("the commit is about to be withdrawn", relay::isHolding);
+            dropping.release();
+            drop.join();
+            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
+            relay.release();
+            assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
+
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
     @Test
     void aTableBelowAnothersDataKeepsItsFiles() throws IOException {
         try (var lake = Warehouse.attach("nesting", "iceberg", "disk")) {
@@ -838,6 +876,25 @@ final class OtherPeoplesFilesTest {
                 assertThat(lake.session().rows("DESCRIBE t")).hasSize(3);
                 lake.refuses("TABLE t", complaints.get(odd));
             }
+        }
+    }
+
+    @Test
+    void aColumnThatOnlyOneOfManyFilesHasIsSeen() throws IOException, SQLException {
+        try (var lake = Warehouse.attach("rare", "parquet", "disk")) {
+            Path usual = lake.writeParquet("t/00.parquet", "SELECT 1 x");
+            for (int number = 0; number <= 40; number++) {
+                Path file = lake.place("t/%02d.parquet".formatted(number));
+                Files.setLastModifiedTime(
+                        number == 0 ? file : Files.copy(usual, file), FileTime.fromMillis(1000L * number));
+            }
+            assertThat(lake.session().column("DESCRIBE t")).containsExactly("x");
+            Files.setLastModifiedTime(
+                    lake.writeParquet("t/01.parquet", "SELECT 2 x, 'rare' note"), FileTime.fromMillis(1000));
+
+            assertThat(lake.session().rows("SELECT * FROM t WHERE x = 2")).containsExactly(List.of(2, "rare"));
+            assertThat(lake.session().longValue("SELECT count(*) FROM t WHERE note IS NULL"))
+                    .isEqualTo(40);
         }
     }
 

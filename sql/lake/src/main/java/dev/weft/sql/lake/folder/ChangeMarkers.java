@@ -9,6 +9,7 @@ import io.trino.spi.TrinoException;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Keeps a commit or a drop from striking the next table in the same folder. A folder offers no lock, and a gateway can be paused
@@ -24,11 +25,14 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
 
     /** @param table the UUID of the table that is changed */
     public void duringCommit(String table, Runnable commit) {
-        during(prefixOfCommits(table), commit);
+        during(prefixOfCommits(table), () -> {
+            commit.run();
+            return null;
+        });
     }
 
-    public void duringDrop(Runnable drop) {
-        during(PREFIX + "drop-", drop);
+    public <T> T duringDrop(LakeFolder.Work<T> drop) {
+        return during(PREFIX + "drop-", () -> catalog.reach(drop));
     }
 
     public void checkNone() {
@@ -55,14 +59,14 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
         return PREFIX + UUID.nameUUIDFromBytes(String.valueOf(table).getBytes(UTF_8)) + "-";
     }
 
-    private void during(String prefix, Runnable change) {
+    private <T> T during(String prefix, Supplier<T> change) {
         Location marker = folder.appendPath(prefix + UUID.randomUUID());
         try {
             catalog.reach(() -> {
                 catalog.files().newOutputFile(marker).create().close();
                 return null;
             });
-            change.run();
+            return change.get();
         } finally {
             remove(marker);
         }

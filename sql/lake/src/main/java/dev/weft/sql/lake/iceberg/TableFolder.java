@@ -185,7 +185,10 @@ record TableFolder(LakeFolder catalog, Location location) {
 
     /** Deletes the files in this folder that the table names, and those that its failed writes left. All others stay. */
     void drop() {
-        markers().duringDrop(this::deleteFiles);
+        markers().duringDrop(() -> {
+            deleteFiles();
+            return null;
+        });
         catalog.reach(() -> {
             catalog.deleteEmptyFolders(location);
             return null;

@@ -54,6 +54,15 @@ final class FolderWrites implements ConnectorMetadata {
     /** The write that has begun and has not tried to commit. */
     private final AtomicReference<FolderSink.Target> unfinished = new AtomicReference<>();
 
+    /**
+     * What a drop deletes.
+     *
+     * @param write the write that made the table's {@code files}
+     * @param markers those of {@link UnfinishedWrites}
+     */
+    private record Contents(
+            Optional<String> write, List<Location> files, List<Location> leftovers, Set<Location> markers) {}
+
     FolderWrites(LakeFolder folder) {
         this.folder = folder;
     }
@@ -165,22 +174,35 @@ final class FolderWrites implements ConnectorMetadata {
         try {
             boolean isBeingDropped = pathsIn(table).stream().anyMatch(ChangeMarkers::isMarker);
             boolean isWhole = pathsIn(table).containsAll(files);
-            boolean isPublished =
-                    TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)));
-            if (isPublished && isWhole && !isBeingDropped) {
+            if (isWhole && !isBeingDropped && isPublished(table, files)) {
                 return;
             }
-            if (isPublished && !isWhole) {
-                folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-                unfinished.set(target);
+            if (!isWhole) {
+                withdraw(target, files);
             }
-        } catch (IOException | TrinoException e) {
+        } catch (TrinoException e) {
             Logger.get(FolderWrites.class).warn("Cannot confirm the commit to %s: %s", table, e.getMessage());
         }
         throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
                 "The commit to " + table + " could not be confirmed; was a table of that name dropped?"
                         + " The table may or may not exist, so look before repeating the statement",
                 null);
+    }
+
+    /** The marker keeps the next table's manifest from coming between the check and the deletion. */
+    private void withdraw(FolderSink.Target target, List<String> files) {
+        Location table = Location.of(target.location());
+        new ChangeMarkers(folder, table).duringDrop(() -> {
+            if (isPublished(table, files)) {
+                folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
+                unfinished.set(target);
+            }
+            return null;
+        });
+    }
+
+    private boolean isPublished(Location table, List<String> files) {
+        return TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)));
     }
 
     private Set<String> pathsIn(Location table) {
@@ -215,16 +237,32 @@ final class FolderWrites implements ConnectorMetadata {
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
         // A refusal comes before the marker, so that it leaves another program's folder untouched.
-        deletionOf(table);
-        new ChangeMarkers(folder, table).duringDrop(() -> folder.reach(deletionOf(table)));
+        contentsOf(table);
+        Contents dropped = new ChangeMarkers(folder, table).duringDrop(() -> unpublish(table));
+        // No other table has files of these names, so a gateway that dies among them need leave no marker of its drop.
         folder.reach(() -> {
+            folder.files().deleteFiles(dropped.files());
+            folder.files().deleteFiles(dropped.markers());
             folder.deleteEmptyFolders(table);
             return null;
         });
     }
 
-    /** Looks at a table's folder, and either refuses or returns the work that deletes the table. */
-    private LakeFolder.Work<Void> deletionOf(Location table) {
+    /** Deletes a table's manifest, and returns what was in its folder. */
+    private Contents unpublish(Location table) throws IOException {
+        Contents contents = contentsOf(table);
+        // These may be of a write that is under way, which can commit as soon as the manifest is gone.
+        folder.files().deleteFiles(contents.leftovers());
+        // Without their manifest the table's own files are leftovers too, should this gateway get no further.
+        if (contents.write().isPresent()) {
+            new UnfinishedWrites(folder, table).mark(contents.write().get());
+        }
+        folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
+        return contents;
+    }
+
+    /** Looks at a table's folder, and refuses unless all that is in it may be deleted. */
+    private Contents contentsOf(Location table) {
         Optional<TableFiles.Manifest> manifest = TableFiles.manifest(folder, table);
         Set<String> listed = Set.copyOf(manifest.map(TableFiles.Manifest::files).orElse(List.of()));
         var writes = new UnfinishedWrites(folder, table);
@@ -245,20 +283,9 @@ final class FolderWrites implements ConnectorMetadata {
                 throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
         });
-        return () -> {
-            // These may be of a write that is under way, which can commit as soon as the manifest is gone.
-            folder.files().deleteFiles(leftovers);
-            // Without their manifest the table's own files are leftovers too, should this gateway get no further.
-            Optional<String> write = manifest.flatMap(TableFiles::writeOf);
-            if (write.isPresent()) {
-                writes.mark(write.get());
-                markers.add(writes.marker(write.get()));
-            }
-            folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-            folder.files().deleteFiles(files);
-            folder.files().deleteFiles(markers);
-            return null;
-        };
+        Optional<String> write = manifest.flatMap(TableFiles::writeOf);
+        write.map(writes::marker).ifPresent(markers::add);
+        return new Contents(write, files, leftovers, markers);
     }
 
     void abandon() {

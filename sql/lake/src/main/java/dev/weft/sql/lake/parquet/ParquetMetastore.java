@@ -47,17 +47,19 @@ import java.util.stream.Stream;
 
 /** Describes a folder of Parquet files as a Hive table: columns from the files' footers, and partitions from folders named {@code column=value}. */
 final class ParquetMetastore extends FolderMetastore {
-    /** The most files whose footers are read. Reading all those of a large table would take minutes for each statement. */
+    /** The most files whose types are compared before a statement begins. The others' are compared as they are read. */
     private static final int FOOTERS_MAX = 16;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
     private final Listings listings;
+    private final FileColumns fileColumns;
 
     ParquetMetastore(LakeFolder folder, Listings listings) {
         super(folder);
         this.listings = listings;
+        fileColumns = new FileColumns(folder);
     }
 
     @Override
@@ -154,7 +156,7 @@ final class ParquetMetastore extends FolderMetastore {
         }
     }
 
-    /** The columns of the newest file, and of others spread over the table, since columns may have been added over time. */
+    /** The columns of the newest file, then of others spread over the table, and then those that only the rest have. */
     private Map<String, HiveType> dataColumns(List<FileEntry> files) {
         files.sort(Comparator.comparing(FileEntry::lastModified)
                 .thenComparing(entry -> entry.location().path()));
@@ -170,6 +172,18 @@ final class ParquetMetastore extends FolderMetastore {
                                     .formatted(name, type, file.location().fileName(), known));
                         }
                     });
+        }
+        if (files.size() > footers) {
+            fileColumns.forEach(files, (file, names) -> {
+                if (!columns.keySet().containsAll(names)) {
+                    List<ColumnMetadata> further = Footers.with(
+                            folder,
+                            file.location(),
+                            file.length(),
+                            footer -> footer.columns(name -> !columns.containsKey(name)));
+                    columns.putAll(hiveTypes(file.location(), further));
+                }
+            });
         }
         return columns;
     }

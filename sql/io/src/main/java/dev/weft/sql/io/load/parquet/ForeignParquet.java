@@ -24,9 +24,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.schema.MessageType;
@@ -68,6 +70,13 @@ public final class ForeignParquet {
                         source(inspection, options), options, Optional.empty(), Optional.empty()));
         schema = footer.getFileMetaData().getSchema();
         root = ParquetTypeUtils.getColumnIO(schema, schema);
+    }
+
+    /** The names of all columns in lower case, whatever their types. */
+    public Set<String> names() {
+        return schema.getFields().stream()
+                .map(field -> field.getName().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     public List<ColumnMetadata> columns() {

@@ -1,0 +1,71 @@
+package dev.weft.sql.lake.parquet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.lake.folder.Footers;
+import dev.weft.sql.lake.folder.LakeFolder;
+import io.trino.filesystem.FileEntry;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+
+/** Remembers the names of each file's columns, since reading all footers of a large table would take minutes for each statement. */
+final class FileColumns {
+    private static final int READS_AT_ONCE = 16;
+
+    /** All catalogs together remember one file for so many bytes of heap. That file takes about 150 of them. */
+    private static final int HEAP_BYTES_FOR_A_FILE = 8 << 10;
+
+    private static final Cache<HashCode, Set<String>> KNOWN = CacheBuilder.newBuilder()
+            .maximumSize(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_FILE)
+            .softValues()
+            .build();
+    private static final Interner<Set<String>> SHARED = Interners.newWeakInterner();
+
+    private final LakeFolder folder;
+
+    /** Two catalogs may mean different servers by one address. */
+    private final UUID catalog = UUID.randomUUID();
+
+    FileColumns(LakeFolder folder) {
+        this.folder = folder;
+    }
+
+    /** Visits the files in their order, each with its names in lower case. */
+    void forEach(List<FileEntry> files, BiConsumer<FileEntry, Set<String>> visitor) {
+        files.stream()
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, file -> Map.entry(file, namesIn(file))))
+                .forEachOrdered(found -> visitor.accept(found.getKey(), found.getValue()));
+    }
+
+    private Set<String> namesIn(FileEntry file) {
+        HashCode key = Hashing.sha256()
+                .hashString("%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
+        Set<String> names = KNOWN.getIfPresent(key);
+        if (names == null) {
+            try {
+                names = SHARED.intern(Footers.with(folder, file.location(), file.length(), ForeignParquet::names));
+            } catch (TrinoException e) {
+                if (e.getErrorCode().equals(StandardErrorCode.NOT_SUPPORTED.toErrorCode())) {
+                    // A damaged file fails only the statements that read it.
+                    return Set.of();
+                }
+                throw e;
+            }
+            KNOWN.put(key, names);
+        }
+        return names;
+    }
+}
