@@ -13,3 +13,5 @@
 **Fix.** The unfinished file is always made anew, with the target's permissions from its first moment. Links are followed one at a time, up to such a name. Each is also put to the system, so one that Linux protects against in a folder like `/tmp` fails the command; that was not run, since the protection is a setting of the whole machine. `weft export` and the file of a load's bad rows had the same fault, and also replaced links, devices and permissions. All three now write through `OutputFile`, and `ExchangeTest` exports to a link.
 
 **Cost.** None.
+
+**Second look.** By reading, pipes, devices, `/dev/stdout` and chains of links are handled rightly. A replaced file [changed its group](replaced-file-changed-its-group.md), which is mended.

@@ -1,17 +1,25 @@
 package dev.weft.server.cli;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
 import dev.weft.cluster.base.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
@@ -19,7 +27,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * A file that a command writes for its user. It appears whole or not at all, a link keeps leading to it, and it keeps the permissions
+ * A file that a command writes for its user. It appears whole or not at all, a link keeps leading to it, and it keeps the group and the permissions
  * of the file that it replaces. A pipe, a device or a file that the caller has opened is a stream, which is written as it stands.
  */
 public final class OutputFile {
@@ -27,6 +35,8 @@ public final class OutputFile {
 
     /** These names stand for a file that the caller has opened, and which must not be replaced. */
     private static final Pattern OPEN_FILE = Pattern.compile("/dev/std(out|err)|/(dev|proc/\\w+)/fd/\\d+");
+
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rw-------");
 
     /** Writes what it gets from a gateway. */
     public interface Source<T> {
@@ -108,16 +118,29 @@ public final class OutputFile {
         if (!Files.exists(target)) {
             return Files.newOutputStream(draft, CREATE_NEW);
         }
-        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(target);
+        PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
         OutputStream out = Channels.newOutputStream(Files.newByteChannel(
-                draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)));
+                draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(OWNER_ONLY)));
         try {
-            // The umask may have taken some away.
-            Files.setPosixFilePermissions(draft, permissions);
+            var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+            view.setPermissions(keepGroup(view, old) ? old.permissions() : OWNER_ONLY);
             return out;
         } catch (IOException e) {
             out.close();
             throw e;
+        }
+    }
+
+    /** Gives a file the old one's group, which only its members can. Returns whether the old permissions now admit the same people. */
+    private static boolean keepGroup(PosixFileAttributeView file, PosixFileAttributes old) throws IOException {
+        try {
+            if (!file.readAttributes().group().equals(old.group())) {
+                file.setGroup(old.group());
+            }
+            return true;
+        } catch (FileSystemException _) {
+            return old.permissions().contains(GROUP_READ) == old.permissions().contains(OTHERS_READ)
+                    && old.permissions().contains(GROUP_WRITE) == old.permissions().contains(OTHERS_WRITE);
         }
     }
 }

@@ -53,9 +53,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         List<InputFile> files = InputFile.find(paths, !ignoresPartitions);
-        InputFiles source = source(files);
         server.once(
-                        gateway -> load(gateway, source, files),
+                        gateway -> load(gateway, files),
                         () -> committing
                                 ? "All rows or none were loaded: look at the table before trying again"
                                 : "Nothing was loaded")
@@ -64,7 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Returns the lines of the report. */
-    private List<String> load(Gateway gateway, InputFiles source, List<InputFile> files)
+    private List<String> load(Gateway gateway, List<InputFile> files)
             throws IOException, SQLException {
         double totalBytes =
                 files.stream().mapToLong(file -> file.path().toFile().length()).sum();
@@ -73,6 +72,7 @@ public final class LoadCommand implements Callable<Integer> {
                 var upload = new UploadClient(gateway)) {
             var statements = new StatementRunner(connection, bar);
             TargetTable target = TargetTable.find(table, gateway.schema(), statements);
+            InputFiles source = source(files, target);
             target.checkHas(source.columns());
             target.checkHas(files.getFirst().partition().keySet());
             source.send(upload, bytes -> {
@@ -120,7 +120,7 @@ public final class LoadCommand implements Callable<Integer> {
         return column.matches("[a-z_][a-z0-9_]*") ? column : Quoting.identifier(column);
     }
 
-    private InputFiles source(List<InputFile> files) throws IOException {
+    private InputFiles source(List<InputFile> files, TargetTable target) throws IOException {
         boolean parquet = ParquetFiles.isParquet(files.getFirst());
         for (InputFile file : files) {
             if (ParquetFiles.isParquet(file) != parquet) {
@@ -134,7 +134,7 @@ public final class LoadCommand implements Callable<Integer> {
         var first = TextInput.open(files.getFirst(), text.encoding);
         return files.size() == 1 && first.isParquet()
                 ? new ParquetFiles(List.of(first.saved()), text.dateOrder)
-                : new TextFiles(files, first, text);
+                : new TextFiles(files, first, text, target);
     }
 
     private String rate() {

@@ -53,7 +53,7 @@ final class TextFiles implements InputFiles {
     private final List<String> columns;
     private DateOrder order;
 
-    TextFiles(List<InputFile> files, TextInput first, TextOptions options) {
+    TextFiles(List<InputFile> files, TextInput first, TextOptions options, TargetTable target) {
         this.files = files;
         this.first = first;
         this.options = options;
@@ -61,7 +61,7 @@ final class TextFiles implements InputFiles {
         first.checkIsText();
         dialect = options.delimiter == null && JsonLines.isJson(first)
                 ? Optional.empty()
-                : Optional.of(sniff(first, options));
+                : Optional.of(sniff(first, options, target));
         firstCutter = cutter(first);
         columns = columnsOf(firstCutter, first.file());
     }
@@ -214,12 +214,16 @@ final class TextFiles implements InputFiles {
                 .formatted(literal(upload.id()), literal(Json.write(pass)), types.isEmpty() ? "" : fields);
     }
 
-    private static CsvDialect sniff(TextInput input, TextOptions options) {
+    private static CsvDialect sniff(TextInput input, TextOptions options, TargetTable target) {
         if (options.delimiter == null && input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?")) {
             throw new CommandException(
                     input.file().name() + " does not begin with a JSON object; each row must be one");
         }
         var sniffer = new CsvSniffer(input.file().name(), input.start(), input.startIsAll());
+        char likeliest = Objects.requireNonNullElse(options.delimiter, ',');
+        if (options.columns.isEmpty() && sniffer.namesColumnsOf(target.types().keySet(), likeliest)) {
+            return new CsvDialect(likeliest, options.nullText);
+        }
         char delimiter = options.delimiter != null ? options.delimiter : sniffer.delimiter();
         if (!options.header && options.columns.isEmpty()) {
             sniffer.checkHasHeader(delimiter);

@@ -109,9 +109,6 @@ final class ParquetSink implements RowSink {
             case TimeType _ ->
                 (value, out) ->
                         type.writeLong(out, LocalTime.parse((String) value).toNanoOfDay() * 1000);
-            case Type _
-            when type.equals(ResultTypes.JSON) ->
-                (value, out) -> type.writeSlice(out, Slices.utf8Slice(ResultTypes.loadableJson((String) value)));
             default -> parsing(type);
         };
     }

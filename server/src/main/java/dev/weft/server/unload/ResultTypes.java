@@ -126,7 +126,7 @@ final class ResultTypes {
             return text;
         } catch (IllegalArgumentException e) {
             throw new CommandException(
-                    "a JSON value has a key twice or is too large to be read back; convert it in a --query with json_format",
+                    "a JSON value is too large to be read back from text; unload to Parquet",
                     e);
         }
     }

@@ -2,6 +2,7 @@ package dev.weft.server.unload;
 
 import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.VarcharType.VARCHAR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,6 @@ import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.LineCutter;
 import io.trino.spi.type.ArrayType;
-import io.trino.spi.type.Type;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unload refuses what is beyond the limits of a load. */
 final class RowSinkTest {
+    private static final String HUGE_JSON = "[" + "1,".repeat(2_200_000) + "1]";
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRecordOfTextIsRefusedOnceItIsTooLongToLoad(boolean csv) throws IOException {
@@ -47,16 +49,20 @@ final class RowSinkTest {
                 .hasMessageContaining("elements");
     }
 
-    /** A cast to JSON makes such a value of a row whose fields have no names. */
     @ParameterizedTest
-    @ValueSource(strings = {"csv", "jsonl", "parquet"})
-    void aJsonValueThatALoadWouldRefuseIsRefused(String format) throws IOException {
-        OutputStream out = OutputStream.nullOutputStream();
-        List<Type> types = List.of(ResultTypes.JSON);
-        RowSink sink = format.equals("parquet")
-                ? new ParquetSink(out, List.of("x"), types)
-                : new TextSink(out, List.of("x"), types, format.equals("csv"));
-        sink.write(List.of("{\"a\":1,\"b\":2}"));
-        assertThatThrownBy(() -> sink.write(List.of("{\"\":1,\"\":2}"))).hasMessageContaining("key twice");
+    @ValueSource(booleans = {true, false})
+    void aJsonValueThatALoadWouldRefuseIsRefused(boolean csv) throws IOException {
+        var sink = new TextSink(OutputStream.nullOutputStream(), List.of("x"), List.of(ResultTypes.JSON), csv);
+        assertThatThrownBy(() -> sink.write(List.of(HUGE_JSON))).hasMessageContaining("unload to Parquet");
+    }
+
+    /** Parquet holds a JSON value as text, which a new table takes whatever its size. */
+    @Test
+    void parquetTakesSuchAValue() throws IOException {
+        var file = new ByteArrayOutputStream();
+        var sink = new ParquetSink(file, List.of("x"), List.of(ResultTypes.JSON));
+        sink.write(List.of(HUGE_JSON));
+        sink.finish();
+        assertThat(file.toString(ISO_8859_1)).endsWith("PAR1");
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class UnloadTest {
@@ -105,6 +107,44 @@ final class UnloadTest {
                 .contains("map_entries");
         assertThat(unload("--query=SELECT 'a' a, 'B' b", "header.csv").messages())
                 .contains("a second header");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            pivoted @ SELECT 'x' "name", 1 "2025", 2 "# of days" UNION ALL SELECT 'name', 3, 4
+            barred  @ SELECT 'x|y' "a|b"
+            recast  @ SELECT CAST(ROW(1, 'a b') AS json) j
+            """)
+    void oddNamesAndValuesComeBackIntoATableOfTheSameColumns(String table, String query) {
+        sql.execute("CREATE TABLE %s AS %s WITH NO DATA".formatted(table, query));
+        unload("--query=" + query, "odd.csv").orThrow();
+        LocalCluster.shared()
+                .weft("load", "unloading." + table, dir.resolve("odd.csv").toString())
+                .orThrow();
+        assertThat(sql.rows("TABLE " + table)).containsExactlyInAnyOrderElementsOf(sql.rows(query));
+    }
+
+    @Test
+    @KnownBug(value = "csv-cannot-show-that-it-has-a-header", failsWith = "looks like a value")
+    void oddNamesComeBackIntoANewTableToo() {
+        unload("--query=SELECT 1 \"2025\", 2 \"2026\"", "years.csv").orThrow();
+        assertThat(LocalCluster.shared()
+                        .weft("load", "unloading.years", dir.resolve("years.csv").toString())
+                        .messages())
+                .isEmpty();
+    }
+
+    @Test
+    void aFileIsNotOpenedToAnotherGroup() throws IOException {
+        Path file = Files.writeString(dir.resolve("team.csv"), "old");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+        // The superuser may give a file any group, and others one of their own.
+        Command.run("bash", "-c", "chgrp 1 \"$0\" || chgrp $(id -G | awk '{print $NF}') \"$0\"", file.toString())
+                .orThrow();
+        Object group = Files.getAttribute(file, "unix:gid");
+        unload("--query=SELECT 1 x", "team.csv").orThrow();
+        assertThat(Files.getAttribute(file, "unix:gid")).isEqualTo(group);
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
     }
 
     @Test

@@ -6,7 +6,9 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -29,6 +31,15 @@ public final class CsvSniffer {
         this.file = file;
         this.start = start;
         this.isWholeFile = isWholeFile;
+    }
+
+    /** Whether the first line consists of a table's column names, which shows both that it is a header and what its delimiter is. */
+    public boolean namesColumnsOf(Set<String> table, char delimiter) {
+        List<List<String>> records = records(delimiter);
+        // With one column, a value that equals the name may be the header of a second file that was joined to the first.
+        return !records.isEmpty()
+                && !(width(records) == 1 && recurs(records, 0))
+                && records.getFirst().stream().allMatch(name -> table.contains(name.strip().toLowerCase(Locale.ROOT)));
     }
 
     /** The one usual delimiter that splits the first line, or that splits all first lines alike. */

@@ -10,12 +10,30 @@ import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
+import java.io.Serial;
 import java.util.List;
 import java.util.Locale;
 
 /** Reads arrays, maps and rows that are written as JSON. A value inside them is kept or refused just as a column's value is. */
 final class NestedParsers {
+    private static final ScopedValue<int[]> OMITTED_FIELDS = ScopedValue.newInstance();
+
+    /** A record's text does not bound the memory of the fields that it leaves out, so those are counted. */
+    static final class TooManyOmissions extends RuntimeException {
+        @Serial
+        private static final long serialVersionUID = 1;
+
+        TooManyOmissions() {
+            super("the rows inside this record leave out more than a million fields");
+        }
+    }
+
     private NestedParsers() {}
+
+    /** Runs the parsers of one record, which share one count of the fields that it leaves out. */
+    static void inOneRecord(Runnable parsing) {
+        ScopedValue.where(OMITTED_FIELDS, new int[1]).run(parsing);
+    }
 
     static FieldParser arrayOf(ArrayType type, DateOrder order) {
         FieldParser parser = inside(type.getElementType(), order);
@@ -45,6 +63,7 @@ final class NestedParsers {
         List<FieldParser> parsers = type.getFields().stream()
                 .map(field -> inside(field.getType(), order))
                 .toList();
+        int[] widths = type.getFieldTypes().stream().mapToInt(NestedParsers::fieldsIn).toArray();
         return (text, out) -> {
             var fields = new Slice[names.size()];
             ValueSyntax.forEachMember(text, (key, value) -> {
@@ -55,6 +74,7 @@ final class NestedParsers {
             ((RowBlockBuilder) out).buildEntry(entry -> {
                 for (int field = 0; field < fields.length; field++) {
                     if (fields[field] == null) {
+                        countOmitted(1 + widths[field]);
                         entry.get(field).appendNull();
                     } else {
                         parsers.get(field).parse(fields[field], entry.get(field));
@@ -68,12 +88,27 @@ final class NestedParsers {
     private static FieldParser inside(Type type, DateOrder order) {
         FieldParser parser = FieldParser.of(type, order);
         boolean verbatim = FieldParser.isJson(type);
+        int width = fieldsIn(type);
         return (text, out) -> {
             if (ValueSyntax.isNullElement(text)) {
+                countOmitted(width);
                 out.appendNull();
             } else {
                 parser.parse(text.getByte(0) == '"' && !verbatim ? ValueSyntax.quotedElement(text) : text, out);
             }
         };
+    }
+
+    /** How many fields a NULL of this type makes NULL as well. */
+    private static int fieldsIn(Type type) {
+        return type instanceof RowType row
+                ? row.getFieldTypes().stream().mapToInt(field -> 1 + fieldsIn(field)).sum()
+                : 0;
+    }
+
+    private static void countOmitted(int fields) {
+        if (fields > 0 && OMITTED_FIELDS.isBound() && (OMITTED_FIELDS.get()[0] += fields) > ValueSyntax.ELEMENTS_MAX) {
+            throw new TooManyOmissions();
+        }
     }
 }

@@ -114,6 +114,10 @@ public final class TextReader {
     }
 
     private void write(List<Type> types, List<FieldParser> parsers, IntFunction<BlockBuilder> output) {
+        NestedParsers.inOneRecord(() -> writeFields(types, parsers, output));
+    }
+
+    private void writeFields(List<Type> types, List<FieldParser> parsers, IntFunction<BlockBuilder> output) {
         for (int column = 0; column < types.size(); column++) {
             Slice text = rows.field(column);
             try {
@@ -122,6 +126,8 @@ public final class TextReader {
                 } else {
                     parsers.get(column).parse(text, output.apply(column));
                 }
+            } catch (NestedParsers.TooManyOmissions e) {
+                throw rows.fault(column, e.getMessage());
             } catch (RuntimeException _) {
                 throw rows.fault(column, describe(text, types.get(column), order));
             }

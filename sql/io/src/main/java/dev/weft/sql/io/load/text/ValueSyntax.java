@@ -5,6 +5,7 @@ import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -17,6 +18,7 @@ import com.google.common.net.InetAddresses;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -157,15 +159,37 @@ public final class ValueSyntax {
         return text.substring(from, (int) parser.currentLocation().getCharOffset());
     }
 
-    /** A value of the type JSON. Such values are compared by their bytes, so it has the form that json_parse gives. */
+    /**
+     * A value of the type JSON. Such values are compared by their bytes, so it has the form that json_parse gives. That form
+     * cannot hold a key twice, as the cast of a row without names does, so such a value keeps its members as they are.
+     */
     public static Slice json(Slice text) {
         checkArgument(isText(text));
         try {
             return Slices.wrappedBuffer(
                     CANONICAL.writeValueAsBytes(CANONICAL.readValue(text.toStringUtf8(), Object.class)));
+        } catch (IOException _) {
+            return withoutSpaces(text.toStringUtf8());
+        }
+    }
+
+    /** It refuses all that the canonical form does, except a key that is given twice. */
+    private static Slice withoutSpaces(String json) {
+        var bytes = new ByteArrayOutputStream();
+        try (JsonParser parser = CANONICAL.createParser(json).disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+                JsonGenerator copy = CANONICAL.createGenerator(bytes)) {
+            do {
+                if (parser.nextToken().isNumeric()) {
+                    copy.writeNumber(parser.getText());
+                } else {
+                    copy.copyCurrentEvent(parser);
+                }
+            } while (!parser.getParsingContext().inRoot());
+            checkArgument(parser.nextToken() == null);
         } catch (IOException e) {
             throw new IllegalArgumentException(e);
         }
+        return Slices.wrappedBuffer(bytes.toByteArray());
     }
 
     /** Java's parser alone would also take groups that are too short. */

@@ -3,7 +3,10 @@ package dev.weft.sql.io.load.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weft.knownbugs.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +48,14 @@ final class CsvSnifferTest {
             """)
     void refusesWhatCouldBeReadInAnotherWay(String text, String problem) {
         assertThatThrownBy(() -> sniff(text)).hasMessageContaining(problem);
+    }
+
+    @Test
+    @KnownBug(value = "csv-cannot-show-that-it-has-a-header", failsWith = "a first row that is taken for the header")
+    void refusesAFileOfTextsThatHasNoHeader() {
+        assertThat(catchThrowable(() -> sniff("Ann,red~Bob,blue")))
+                .as("a first row that is taken for the header")
+                .isNotNull();
     }
 
     private static char sniff(String text) {

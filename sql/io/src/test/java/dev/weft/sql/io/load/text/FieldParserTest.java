@@ -20,12 +20,15 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A field is kept or refused, at any depth. */
 final class FieldParserTest {
@@ -95,6 +98,32 @@ final class FieldParserTest {
         assertThat(((Map<?, ?>) parse(map(INTEGER, INTEGER), manyKeys)).size()).isEqualTo(300_000);
         String longKey = "k".repeat(60_000);
         assertThat(parse(map(VARCHAR, INTEGER), "{\"" + longKey + "\": 1}")).isEqualTo(Map.of(longKey, 1));
+    }
+
+    /** Each field takes memory also when it is NULL, so three bytes of text can stand for any amount. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "null"})
+    void aRecordCannotLeaveOutMoreFieldsThanFitInMemory(String row) {
+        Type rows = new ArrayType(RowType.from(IntStream.range(0, 100)
+                .mapToObj(field -> RowType.field("f" + field, INTEGER))
+                .toList()));
+        String many = Collections.nCopies(6000, row).toString();
+        byte[] text = "{\"a\": %1$s}\n{\"b\": %1$s}\n{\"a\": %1$s, \"b\": %1$s}\n"
+                .formatted(many)
+                .getBytes(UTF_8);
+        var reader = new TextReader(new JsonRows("f", 1, text, List.of("a", "b"), Set.of()), DateOrder.UNKNOWN, true);
+
+        assertThat(reader.nextBadRow(List.of(rows, rows)).map(TextReader.BadRow::problem))
+                .hasValue("f, line 3, key b: the rows inside this record leave out more than a million fields");
+    }
+
+    @Test
+    void jsonThatHasAKeyTwiceKeepsBothValues() {
+        assertThat(ValueSyntax.json(utf8Slice("{\"\": 1.50,\n\"\": [\"a b\"]}")).toStringUtf8())
+                .isEqualTo("{\"\":1.50,\"\":[\"a b\"]}");
+        for (String text : List.of("", "{\"\": 1, \"\": 2} 3", "{\"\": 1, \"\": 2", "{\"\": 1, \"\": NaN}")) {
+            assertThatRuntimeException().as(text).isThrownBy(() -> ValueSyntax.json(utf8Slice(text)));
+        }
     }
 
     private static Type map(Type key, Type value) {
