@@ -118,6 +118,12 @@ The simulation's `Taps` now keeps each strand's `ProgressWatch` apart, after see
 No watch is nested in another, which the tap could not follow, and the referee, the faults and the seeds are the same. Its `World` only gained that map, a witness of probes, and two switches that are off in every schedule. The `World` of the state machine's tests gained slow saves,
 and now lets a test delay the first opening, so the state `OPENING` is really reached: **stricter**. The store's simulation has not changed since 05eff8c7. The reviewer read these changes, and did not rerun that seed.
 
+Two tests of attached folders changed with their fixes, and were read by someone who had written neither. `ServedFolderTest` asked which files a listing chooses for a table that has lost its versions. The fix no longer lists for such a table, and
+`OtherPeoplesFilesTest.aTableThatHasLostItsVersionsSparesALaterOneInItsFolder` is **stricter**: it runs the drop, and demands that the table goes and that the later table's files all stay as they were. The swapped link in `LakeFolderTest` is **as strict**:
+it now lets the write fail with an `IOException`, which is a right answer, and still demands that nothing appears outside. A write that always failed would pass it, but not `aNameIsPublishedOnlyOnce`.
+
+That reviewer changed `RowSinkTest`, which demanded that every format refuse a `json` value with a key twice. [That was a bug](bugs/unload-refused-json-that-a-cast-makes.md). It now demands the refusal of a value that is too large for text, and `UnloadTest` demands that the other comes back. **This change awaits review.**
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

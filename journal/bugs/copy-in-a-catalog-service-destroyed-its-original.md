@@ -13,3 +13,5 @@
 **Fix.** A table whose current version is neither in its folder nor under its `write.metadata.path` is a copy. It can be read, its drop deletes nothing, and every change to it is refused, as is `CREATE OR REPLACE`. A change would write a version into the original's folder, after which nothing would tell the two apart. That remains so for two entries of a service that name versions in the very same folder.
 
 **Cost.** Each change asks the service for the table once more. A dropped copy leaves its files.
+
+**Second look.** By reading, a table that was renamed, was given a new location, or has `write.metadata.path` is not taken for a copy. A copy that lies inside its original's own folder is not recognised, which is the case of two entries in one folder.

@@ -13,3 +13,5 @@
 **Fix.** A damaged table cannot say which files are its own, so `ServedTables` only has the service forget it. That holds for `DROP SCHEMA ... CASCADE` too. The earlier test asked only which files a folder's listing chooses; this one runs the statement. Two cousins were [a copied table](copy-in-a-catalog-service-destroyed-its-original.md) and [expired snapshots](expired-snapshots-took-other-tables-files.md). No Hive metastore was run.
 
 **Cost.** Whatever files a damaged table still has stay, and must be deleted by hand.
+
+**Second look.** By reading, both kinds of drop reach the same branch, which touches no file. Nothing was found.

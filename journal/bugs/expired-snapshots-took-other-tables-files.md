@@ -13,3 +13,5 @@
 **Fix.** While snapshots expire, `ServedTables` leaves alone every file outside the table's folder. The test also checks that the table's own expired files go.
 
 **Cost.** A catalog with a service deletes its batches of files one after another. A table that keeps its data outside its folder keeps its expired files.
+
+**Second look.** By reading, single and batched deletions are both held against the folder. Nothing was found.

@@ -14,3 +14,5 @@
 A restarted `INSERT` can still leave files that the table does not name. Iceberg's readers ignore them, and `remove_orphan_files` deletes them.
 
 **Cost.** One more listing of the new table's folder.
+
+**Second look.** By reading, only files with the statement's own id are deleted, and the commit then checks that all which it names are there. Nothing was found.

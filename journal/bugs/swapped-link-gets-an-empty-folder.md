@@ -13,3 +13,5 @@
 **Fix.** `FolderDescriptor` opens each folder of the path with `openat`, refusing links, and calls `mkdirat` or `linkat` there. A write whose folder has been swapped now fails, which the test allows; what it asserts is unchanged. The second test was seen to fail with the link made by its path again. The flags for Arm and POWER processors were not run.
 
 **Cost.** Making a folder and publishing a file each open the path once more. Writing to an attached folder needs Linux, as Weft does anyway.
+
+**Second look.** By reading, each descriptor is closed also when a call fails, the flags are those of Linux on x86, Arm and POWER, and the umask applies as before. A file system without hard links fails a commit, as it did before.

@@ -13,3 +13,5 @@
 **Fix.** `ServedFolder` takes a folder for a table's alone only if the table's current version is there. Otherwise a drop deletes only what the table names, and `remove_orphan_files` is refused.
 
 **Cost.** Such a table cannot be searched for orphans, and its drop leaves what failed writes left.
+
+**Second look.** By reading, the named case holds. The reverse cannot be seen from the folder: a drop still takes another table's data files in its own `data` for leftovers, if that table keeps its versions elsewhere.
