@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 306, 291 are fixed and 15 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 315, 299 are fixed and 16 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -207,12 +207,15 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [ROLLBACK was confirmed though DROP TABLE had already deleted a folder of Parquet](rollback-did-not-undo-folder-writes.md) | E5 | fixed |
 | LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
 | LOSS | [A slow drop of a folder of Parquet deleted the manifest of the next table of that name](slow-drop-took-the-next-folders-manifest.md) |  | fixed |
+| LOSS | [A slow withdrawal of a folder of Parquet could delete the manifest of the next table of that name](slow-withdrawal-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |
 | LOSS | [Through a catalog service, dropping a table that keeps its versions elsewhere deleted another table in its folder](table-with-versions-elsewhere-deleted-its-neighbour.md) |  | fixed |
 | LOSS | [An unload overwrote the file behind a planted link, or behind a link to its standard output](unload-wrote-through-a-planted-link.md) |  | fixed |
 | LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
+| WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
+| WRONG | [A load of CSV into a new table cannot always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | **open** |
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
 | WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
@@ -225,13 +228,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
 | WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |
 | WRONG | [A reader got no rows and no error while a folder of Parquet was dropped and written again](reader-saw-an-empty-folder-table.md) | E10 | fixed |
+| HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
+| CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
+| PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
+| PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
 | PROMISE | [A gateway that dies while it withdraws a new attached table leaves a table that gives errors](unconfirmed-table-outlives-its-gateway.md) |  | **open** |
+| PROMISE | [An unload refused `json` values that it used to write](unload-refused-json-that-a-cast-makes.md) |  | fixed |
 | PROMISE | [weft unload replaced a symbolic link by a file, and reset a file's permissions](unload-replaced-links-and-permissions.md) |  | fixed |
 | PROMISE | [An unload wrote large values that a load then refused](unload-wrote-what-was-too-large-to-load.md) |  | fixed |
 | PROMISE | [weft unload wrote a row of CSV that weft load refused as a repeated header](unloaded-row-looked-like-a-header.md) |  | fixed |
@@ -248,6 +256,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A symbolic link in a shared folder let a catalog read and delete a node's own files](links-led-out-of-a-catalog.md) | E17 | fixed |
 | HOLE | [A password or a key in a malformed `run_command`, or in its parameter, was kept in the list of queries](malformed-command-in-a-call-kept-its-secret.md) |  | fixed |
 | HOLE | [A password or a key in a malformed, nested or pieced statement was kept in the list of queries](malformed-statement-recorded-its-secret.md) | J5 | fixed |
+| HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's model, and read with the administrator's rights](model-lent-its-rights-to-anothers-view.md) |  | fixed |
 | HOLE | [A new user inherited the jobs and the views' rights of a dropped user of the same name](new-user-inherited-from-a-dropped-one.md) |  | fixed |
 | HOLE | [A new user could kill the statements of a dropped user of the same name](new-user-killed-a-dropped-ones-statement.md) |  | fixed |
 | HOLE | [A new user saw the recent statements of a dropped user of the same name](new-user-saw-a-dropped-ones-statements.md) |  | fixed |

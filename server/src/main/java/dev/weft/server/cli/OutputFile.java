@@ -140,7 +140,8 @@ public final class OutputFile {
             return true;
         } catch (FileSystemException _) {
             return old.permissions().contains(GROUP_READ) == old.permissions().contains(OTHERS_READ)
-                    && old.permissions().contains(GROUP_WRITE) == old.permissions().contains(OTHERS_WRITE);
+                    && old.permissions().contains(GROUP_WRITE)
+                            == old.permissions().contains(OTHERS_WRITE);
         }
     }
 }

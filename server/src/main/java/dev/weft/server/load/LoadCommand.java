@@ -63,8 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Returns the lines of the report. */
-    private List<String> load(Gateway gateway, List<InputFile> files)
-            throws IOException, SQLException {
+    private List<String> load(Gateway gateway, List<InputFile> files) throws IOException, SQLException {
         double totalBytes =
                 files.stream().mapToLong(file -> file.path().toFile().length()).sum();
         try (Connection connection = gateway.connect();

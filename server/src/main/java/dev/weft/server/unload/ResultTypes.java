@@ -125,9 +125,7 @@ final class ResultTypes {
             ValueSyntax.json(Slices.utf8Slice(text));
             return text;
         } catch (IllegalArgumentException e) {
-            throw new CommandException(
-                    "a JSON value is too large to be read back from text; unload to Parquet",
-                    e);
+            throw new CommandException("a JSON value is too large to be read back from text; unload to Parquet", e);
         }
     }
 

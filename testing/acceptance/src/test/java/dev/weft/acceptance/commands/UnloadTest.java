@@ -129,7 +129,10 @@ final class UnloadTest {
     void oddNamesComeBackIntoANewTableToo() {
         unload("--query=SELECT 1 \"2025\", 2 \"2026\"", "years.csv").orThrow();
         assertThat(LocalCluster.shared()
-                        .weft("load", "unloading.years", dir.resolve("years.csv").toString())
+                        .weft(
+                                "load",
+                                "unloading.years",
+                                dir.resolve("years.csv").toString())
                         .messages())
                 .isEmpty();
     }

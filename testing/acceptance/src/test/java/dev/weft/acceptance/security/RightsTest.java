@@ -321,7 +321,7 @@ final class RightsTest {
                 "GRANT TRAIN ON MODEL triage TO provider");
 
         run(provider, "DROP TABLE intake.rows_in", "ALTER VIEW intake.trap RENAME TO rows_in");
-        denied(provider, "TRAIN MODEL triage FOR 1 ITERATIONS");
+        fails(provider, "TRAIN MODEL triage FOR 1 ITERATIONS", "only those who may read its source are told why");
         fails(admin, "TRAIN MODEL triage FOR 1 ITERATIONS", "intake.rows_in, which has SECURITY INVOKER");
     }
 

@@ -52,7 +52,8 @@ final class FileColumns {
 
     private Set<String> namesIn(FileEntry file) {
         HashCode key = Hashing.sha256()
-                .hashString("%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
+                .hashString(
+                        "%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
         Set<String> names = KNOWN.getIfPresent(key);
         if (names == null) {
             try {

@@ -36,10 +36,12 @@ public final class CsvSniffer {
     /** Whether the first line consists of a table's column names, which shows both that it is a header and what its delimiter is. */
     public boolean namesColumnsOf(Set<String> table, char delimiter) {
         List<List<String>> records = records(delimiter);
-        // With one column, a value that equals the name may be the header of a second file that was joined to the first.
+        // With one column, a value that equals the name may be the header of a second file that was joined to the
+        // first.
         return !records.isEmpty()
                 && !(width(records) == 1 && recurs(records, 0))
-                && records.getFirst().stream().allMatch(name -> table.contains(name.strip().toLowerCase(Locale.ROOT)));
+                && records.getFirst().stream()
+                        .allMatch(name -> table.contains(name.strip().toLowerCase(Locale.ROOT)));
     }
 
     /** The one usual delimiter that splits the first line, or that splits all first lines alike. */

@@ -63,7 +63,8 @@ final class NestedParsers {
         List<FieldParser> parsers = type.getFields().stream()
                 .map(field -> inside(field.getType(), order))
                 .toList();
-        int[] widths = type.getFieldTypes().stream().mapToInt(NestedParsers::fieldsIn).toArray();
+        int[] widths =
+                type.getFieldTypes().stream().mapToInt(NestedParsers::fieldsIn).toArray();
         return (text, out) -> {
             var fields = new Slice[names.size()];
             ValueSyntax.forEachMember(text, (key, value) -> {
@@ -102,7 +103,9 @@ final class NestedParsers {
     /** How many fields a NULL of this type makes NULL as well. */
     private static int fieldsIn(Type type) {
         return type instanceof RowType row
-                ? row.getFieldTypes().stream().mapToInt(field -> 1 + fieldsIn(field)).sum()
+                ? row.getFieldTypes().stream()
+                        .mapToInt(field -> 1 + fieldsIn(field))
+                        .sum()
                 : 0;
     }
 
