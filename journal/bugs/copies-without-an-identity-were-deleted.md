@@ -14,4 +14,4 @@
 
 **Cost.** Such a node waits for an operator.
 
-**Second look.** By reading, the check comes before anything is written to the folder, and a folder with either copy of the identity is no new node's. Nothing was found.
+**Second look.** By reading, the check comes before anything is written to the folder, and a folder with either copy of the identity is no new node's. But a `store` that could not be listed, such as a link to a disk that is not mounted yet, passed for empty. The node wrote a new identity, and its next start would have deleted the copies. That is now refused too (`StoreWithoutAnIdentityTest`).

@@ -13,3 +13,5 @@
 **Fix.** The checks of the options throw `SettingsException`, which ends the process with 2. What may pass, such as a taken port or no route to the gateways, still ends with 1.
 
 **Cost.** A secret on a disk that is mounted late now needs `RequiresMountsFor` in the unit.
+
+**Second look.** The errors of a node's start were read. Those that still end with 1, such as a certificate that cannot be used or a refusal by the gateways, can pass without a change of the options.

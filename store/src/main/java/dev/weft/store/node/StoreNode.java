@@ -38,6 +38,8 @@ import dev.weft.store.transfer.ReplicatingWriter;
 import dev.weft.store.transfer.Replicator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -103,6 +105,11 @@ public final class StoreNode implements Store {
     public static void checkHasNoCopies(Path nodeDirectory) {
         Path directory = storeIn(nodeDirectory);
         String[] names = directory.toFile().list((_, name) -> !name.equals("lost+found"));
+        if (names == null && !Files.notExists(directory, LinkOption.NOFOLLOW_LINKS)) {
+            throw new ClusterException(
+                    "%s cannot be listed, and may have copies of files, but cluster/identity.json is missing"
+                            .formatted(directory));
+        }
         if (names != null && names.length > 0) {
             throw new ClusterException(
                     "%s has copies of files, but cluster/identity.json is missing. Restore it; or move that folder away to join as a new node"
