@@ -10,7 +10,7 @@
 
 **Cause.** Trino restarted each five times, and every restart and every look at the attached catalogs waited five seconds.
 
-**Fix.** A statement that has waited in vain does not wait again for half a minute. The list of attached catalogs, which already fell back to the last one known, does so at once for 20 s after a wait in vain, as long as there is no leader.
+**Fix.** A statement that has waited in vain does not wait again for half a minute. A look at the attached catalogs [fails](dropped-catalog-was-usable-without-a-majority.md) at once for 20 s after a wait in vain, as long as there is no leader.
 
 **Cost.** A listing no longer outlasts an outage of over five seconds by its restarts.
 

@@ -190,6 +190,10 @@ final class UnattendedTest {
                 }
             });
             assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(40));
+            // The majority may have attached or dropped a catalog meanwhile.
+            for (String statement : List.of("SHOW CATALOGS", "SELECT * FROM lake.sales.orders")) {
+                assertThatThrownBy(() -> sql.rows(statement)).hasMessageContaining("The catalog is unavailable");
+            }
             assertThat(sql.rows("SELECT count(*) FROM system.jobs")).hasSize(1);
         } finally {
             others.forEach(LocalNode::resume);

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.tables.attached.AttachedCatalog;
+import dev.weft.sql.tables.catalog.WeftError;
 import io.airlift.log.Logger;
 import io.trino.connector.CatalogConnector;
 import io.trino.connector.CatalogFactory;
@@ -20,7 +21,6 @@ import io.trino.spi.catalog.CatalogName;
 import io.trino.spi.catalog.CatalogProperties;
 import io.trino.spi.catalog.CatalogStore;
 import io.trino.spi.connector.ConnectorName;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,9 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
     private final AttachedConnectors attached;
 
     private final Membership membership;
-    private volatile Deadline outageForgotten = Deadline.after(Duration.ZERO);
+    private volatile Outage outage;
+
+    private record Outage(CatalogUnavailable failure, Deadline forgotten) {}
 
     @Inject
     AttachedCatalogManager(
@@ -107,19 +109,19 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
     }
 
     /**
-     * The cluster's records, or without a majority the last that are known. Catalogs can then still be listed, but
-     * nobody who needs a password can use one. A listing looks many times, so once a look has waited in vain, the next
-     * ones do not wait again while there is still no leader.
+     * The cluster's records. Those that a gateway last knew will not do, since a catalog may have been dropped. A listing
+     * looks many times, so once a look has waited in vain, the next ones fail at once while there is still no leader.
      */
     private Snapshot snapshot() {
-        if (!outageForgotten.passed() && membership.leader().isEmpty()) {
-            return records.latest();
+        Outage known = outage;
+        if (known != null && !known.forgotten.passed() && membership.leader().isEmpty()) {
+            throw WeftError.ofCommand(known.failure);
         }
         try {
             return records.snapshot();
-        } catch (CatalogUnavailable _) {
-            outageForgotten = Deadline.after(CatalogRetries.PATIENCE.multipliedBy(4));
-            return records.latest();
+        } catch (CatalogUnavailable e) {
+            outage = new Outage(e, Deadline.after(CatalogRetries.PATIENCE.multipliedBy(4)));
+            throw WeftError.ofCommand(e);
         }
     }
 }
