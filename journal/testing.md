@@ -124,6 +124,12 @@ it now lets the write fail with an `IOException`, which is a right answer, and s
 
 That reviewer changed `RowSinkTest`, which demanded that every format refuse a `json` value with a key twice. [That was a bug](bugs/unload-refused-json-that-a-cast-makes.md). It now demands the refusal of a value that is too large for text, and `UnloadTest` demands that the other comes back. **This change awaits review.**
 
+The catalog's changed tests were read by someone who had not written them. `InterruptedCatchUpTest` had been deleted, rightly in that no real catch-up copies a log, but its replacement looked only at the catalog and was **weaker. It is repaired**: the test is back, breaks off a real catch-up
+in a cluster with a store, and reads the file. The test of three old disks is **as strict**: it fails on any stale answer as before, and ends when the doubt is logged rather than after 18 reads; the time after that has a test of its own.
+The test of a move is **stricter** in that one gateway is behind, one comes late and all restart. It may repeat `weft recover`, since it cannot tell when the last gateway listens; a single run was tried separately and was enough.
+The correction of `FailedStepsTest` is **as strict**: the old wait gave a hundred changes and all their failures the patience of one, and the test had cut a leader off before the others had caught up, which is [a known bug](bugs/restart-with-a-gateway-down-stops-the-catalog.md) with its own test. No assertion went.
+The test of a hanging image is **stricter**: it adds a change that every gateway must wait for, and demands the same.
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

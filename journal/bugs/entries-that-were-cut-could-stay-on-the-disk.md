@@ -14,3 +14,5 @@ Either way the stale segment could be the longer one, and was then preferred to 
 **Fix.** The gateway checks that the cut has reached the disk, and otherwise stops its replica and refuses the image. A segment is read only as far as its name says. A failed cut before ordinary entries needed nothing, since Ratis then refuses to write them, and the replica starts again.
 
 **Cost.** None.
+
+**Second look.** Each step of Ratis's cut was read against the fix, for a failure before an image and before ordinary entries. Nothing was found.

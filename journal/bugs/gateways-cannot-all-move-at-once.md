@@ -14,3 +14,5 @@
 The others cannot vote by logs that do not name them. Once they see that entry, they move their logs to `cluster/abandoned-*`, and are filled afresh. Each step can be repeated, and none deletes anything.
 
 **Cost.** Until the others are filled, one gateway has the only log in use.
+
+**Second look.** The rule was read for two gateways that both take themselves for the newest, for a gateway that keeps its address, and for an old one that still runs. No fork or lost commit was found.

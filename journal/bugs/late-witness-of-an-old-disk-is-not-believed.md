@@ -13,3 +13,5 @@
 **Fix.** The catalog now [records which leader's mark was in force at each revision](old-disks-under-most-gateways-go-unnoticed.md), so restarts make no difference. What was confirmed before the worker came back is on the other history, and the operator must choose.
 
 **Cost.** None beyond that of the marks.
+
+**Second look.** The same case was run with hundreds of leaders in between, and [got through](witness-was-forgotten-after-256-leaders.md) until that was mended.

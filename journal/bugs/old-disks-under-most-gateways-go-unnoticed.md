@@ -17,7 +17,10 @@ A leader whose majority includes a gateway that started with no working majority
 A sound cluster is not stopped, for these reasons. Workers are shown only committed states. A leader judges only after a majority has confirmed its lead and it has applied its last commit, so a replaced or slow one convicts nobody.
 Every recovery and accepted damage begins a lineage. The worker's file is checked against its cluster's id, so a restored cluster, or a folder that has changed clusters, is not judged. Folders of older releases have no such file. A sighting older than the oldest mark is let pass.
 
-What remains cannot be known: changes that no worker has seen (a worker learns of a change within about half a second, and saves that within two more), clusters without workers, and workers that were away for 256 leaders.
+What remains cannot be known: changes that no worker has seen (a worker learns of a change within about half a second, and saves that within two more), and clusters without workers. Old marks are [kept for a worker that is away](witness-was-forgotten-after-256-leaders.md).
+A gateway that is resumed from a snapshot of its memory is in every bit one that was paused, and goes on under the same mark. A worker shows that up only if it speaks before the gateway has counted past it, so the documents still forbid it.
 
 **Cost.** Each leader makes one more commit before its first change. Gateways that start together wait for their workers, for five seconds at most. Every worker makes two more calls a second, and joins only after the leader has heard it.
 The catalog gains the keys `cluster/reign/*` and `cluster/doubt`, which backups leave out. A gateway's status gains a field.
+
+**Second look.** By reading, no way was found to put a sound cluster in doubt: not by a replaced leader, a worker that is ahead of a follower, a recovery, a restore, an upgrade or forgotten marks. [Attached catalogs were read around the doubt](dropped-catalog-was-usable-without-a-majority.md), and that and the limit of 256 leaders were mended.

@@ -13,3 +13,5 @@
 **Fix.** The pause follows from the size of the files. The first test is unchanged. The one cousin, `ThirdCopyPolicy`, also waits by how long its work took, but has an upper bound.
 
 **Cost.** None.
+
+**Second look.** The scrubber was read, and nothing was found.

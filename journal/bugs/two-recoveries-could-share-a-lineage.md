@@ -14,3 +14,5 @@
 The test meets the case only when both of its recoveries fall in one minute, as they mostly do.
 
 **Cost.** In this case the operator runs `weft recover` twice.
+
+**Second look.** The doubt and its overruling were read for a lineage that is equal, lower and higher. Nothing was found.

@@ -22,7 +22,12 @@ public interface ClusterNode extends AutoCloseable {
      * @throws ClusterException for what waiting cannot cure: a taken port, a wrong secret, another cluster's disk
      */
     static ClusterNode start(NodeSettings settings) {
-        return new NetworkNode(settings, UnaryOperator.identity());
+        return start(settings, UnaryOperator.identity());
+    }
+
+    /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
+    static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
+        return new NetworkNode(settings, gatewayLinks);
     }
 
     String clusterId();

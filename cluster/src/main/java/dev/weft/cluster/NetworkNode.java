@@ -48,7 +48,6 @@ final class NetworkNode implements ClusterNode {
     private final Catalog catalog;
     private final Membership membership;
 
-    /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
     NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
         this.settings = settings;
         this.location = NodeLocation.of(settings);

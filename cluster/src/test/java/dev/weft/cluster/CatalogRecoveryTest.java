@@ -15,7 +15,10 @@ import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,62 @@ final class CatalogRecoveryTest {
     }
 
     @Test
+    void aGatewayThatBeganEmptyGivesAllThatItWasSentIfNoOtherHasACatalog() throws IOException {
+        start(3, 0);
+        cluster.stop(2);
+        cluster.wipe(2);
+        makeAHistoryOfSeveralMessages();
+        sendAllButItsEndTo(2);
+
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0, 1);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
+    /** Files were kept for the gateway that was away, but not for the revisions that the empty one has passed through. */
+    @Test
+    void aWholeCatalogIsPreferredToThePartThatAnEmptyGatewayWasSent() throws IOException {
+        start(3, 0);
+        cluster.stop(1);
+        makeAHistoryOfSeveralMessages();
+        cluster.stop(2);
+        cluster.wipe(2);
+        sendAllButItsEndTo(1, 2);
+
+        cluster.stop(0);
+        cluster.wipe(0);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("first");
+    }
+
+    /** One message carries 2 MB. */
+    private void makeAHistoryOfSeveralMessages() {
+        for (String value : List.of("passing", "further on")) {
+            cluster.put(0, "key", value);
+            IntStream.range(0, 3).forEach(_ -> cluster.put(0, "filler", "x".repeat(800_000)));
+        }
+        cluster.put(0, "key", "never sent");
+    }
+
+    private void sendAllButItsEndTo(int... gateways) {
+        IntPredicate hasThePart = gateway -> {
+            CatalogFiles files = CatalogFiles.of(cluster, gateway);
+            return Files.exists(files.logs()) && files.logHolds("further on");
+        };
+        cluster.withhold((to, entries) -> entries.contains("never sent")
+                && IntStream.of(gateways).anyMatch(gateway -> gateway == to)
+                && hasThePart.test(to));
+        cluster.launch(gateways);
+        await("a part of the history to arrive", () -> IntStream.of(gateways).allMatch(hasThePart));
+    }
+
+    @Test
     void aRecoveryFromAGatewayThatHasCaughtUpLosesNothing() throws IOException {
         start(3, 0);
         cluster.stop(2);
@@ -263,6 +322,10 @@ final class CatalogRecoveryTest {
         cluster.stop(0);
         cluster.start(0);
         cluster.launch(1);
+        assertThatTheWorkerStopsTheGateway();
+    }
+
+    private void assertThatTheWorkerStopsTheGateway() {
         await("the worker to join, or the gateway to give its reason", () -> {
             try {
                 cluster.catalog(0).snapshot();
@@ -272,6 +335,44 @@ final class CatalogRecoveryTest {
             }
         });
         assertThat(cluster.nodeIfStarted(1)).as("the worker that knows better").isEmpty();
+    }
+
+    /** The test itself leaves the marks of so many leaders, since their elections would take minutes. */
+    @Test
+    void aWorkerThatWasAwayForHundredsOfLeadersStillShowsUpAnOldDisk() throws IOException {
+        start(1, 1);
+        putTheGatewayBack(() -> {
+            cluster.stop(1);
+            cluster.start(1);
+            cluster.stop(1);
+        });
+        cluster.start(0);
+        cluster.count(0, 30);
+        leaveMarksAndRestartTheGateway();
+        cluster.launch(1);
+        assertThatTheWorkerStopsTheGateway();
+    }
+
+    @Test
+    void oldMarksAreForgottenOnceEveryWorkerHasBeenHeard() {
+        start(1, 1);
+        leaveMarksAndRestartTheGateway();
+        await("the old marks to go", () -> {
+            cluster.put(1, "key", "later");
+            return cluster.catalog(0).latest().scan("cluster/reign/").size() < 300;
+        });
+    }
+
+    private void leaveMarksAndRestartTheGateway() {
+        for (int step = 0; step < 3; step++) {
+            Transaction.Builder marks = Transaction.on(cluster.catalog(0).latest());
+            IntStream.range(0, 150).forEach(_ -> marks.put("cluster/reign/" + UUID.randomUUID(), true));
+            Transaction change = marks.build();
+            await("a commit", () -> succeeds(() -> cluster.catalog(0).commit(change)));
+        }
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.count(0, 2);
     }
 
     private void putTheGatewayBack(Runnable justBefore) throws IOException {

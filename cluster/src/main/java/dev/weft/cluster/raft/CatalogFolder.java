@@ -230,16 +230,35 @@ final class CatalogFolder {
         FolderSurvey survey = survey();
         if (!survey.last().reaches(catchUpGoal()) && !kept.survey().last().equals(LogPosition.NONE)) {
             kept.saveTerm(Math.max(latestTerm(survey), kept.latestTerm(survey)));
-            Path group = logs.getParent();
-            if (Files.exists(group)) {
-                Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
-                DurableFiles.sync(root.getParent());
-                DurableFiles.rename(group, aside.resolve(group.getFileName()));
-                log.warn("The part of the history that this gateway had been sent is now in %s", aside);
-            }
-            DurableFiles.rename(kept.logs.getParent(), group);
+            moveHistoryAway();
+            DurableFiles.rename(kept.logs.getParent(), logs.getParent());
         }
         endCatchUp();
+    }
+
+    /** Whether the folder held no history when it was kept for a {@link CatchUp}. */
+    boolean catchUpBeganEmpty() throws IOException {
+        CatalogFolder kept = new CatalogFolder(beforeCatchUp);
+        return Files.exists(kept.logs) && kept.survey().last().equals(LogPosition.NONE);
+    }
+
+    /** Makes the folder empty again, if a {@link CatchUp} that began so is unfinished. */
+    void dropFragment() throws IOException {
+        if (!survey().last().reaches(catchUpGoal()) && catchUpBeganEmpty()) {
+            doubt("it has given up the part of the catalog that it had been sent");
+            moveHistoryAway();
+            endCatchUp();
+        }
+    }
+
+    private void moveHistoryAway() throws IOException {
+        Path group = logs.getParent();
+        if (Files.exists(group)) {
+            Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
+            DurableFiles.sync(root.getParent());
+            DurableFiles.rename(group, aside.resolve(group.getFileName()));
+            log.warn("The part of the history that this gateway had been sent is now in %s", aside);
+        }
     }
 
     /** Finds the catalog that goes furthest beyond a position, among those that an older release set aside whole. */

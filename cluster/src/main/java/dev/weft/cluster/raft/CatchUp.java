@@ -11,6 +11,9 @@ import java.time.Duration;
  *
  * <p>A log is <i>abreast</i> once it reaches the leader's commit and has an entry of the leader's term. No entry is
  * committed with this gateway's help before that, so to go back gives up nothing that it has promised.
+ *
+ * <p>A gateway that began empty has nothing to go back to. Until it is abreast it holds a <i>fragment</i>, from which a
+ * recovery goes on only if no other gateway has a catalog.
  */
 final class CatchUp {
     /** Less than the silence after which a gateway counts as down, and the collector stops waiting for it. */
@@ -22,9 +25,16 @@ final class CatchUp {
     /** What the log must reach before the kept folder is of no more use, or {@link LogPosition#NONE} if none is kept. */
     private volatile LogPosition goal;
 
+    private volatile boolean beganEmpty;
+
     CatchUp(CatalogFolder folder) throws IOException {
         this.folder = folder;
         this.goal = folder.catchUpGoal();
+        this.beganEmpty = !goal.equals(LogPosition.NONE) && folder.catchUpBeganEmpty();
+    }
+
+    boolean isFragment(LogPosition last) {
+        return isUnfinished(last) && beganEmpty;
     }
 
     boolean isUnfinished(LogPosition last) {
@@ -46,9 +56,9 @@ final class CatchUp {
             return;
         }
         boolean mayStopShort = !end.reaches(abreast) || (divisible && abreastUntil.passed());
-        // Any part of the history is better than an empty disk.
-        if (mayStopShort && !last.reaches(abreast) && !last.equals(LogPosition.NONE)) {
+        if (mayStopShort && !last.reaches(abreast)) {
             folder.keepForCatchUp(abreast);
+            beganEmpty = last.equals(LogPosition.NONE);
             goal = abreast;
         }
     }

@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One leader's term, and what the leader owes to the {@link Timeline} in it. If the gateways have started with nobody to
- * vouch for their disks, it hears each {@link Witness} before it answers. It commits its mark before any other change.
+ * vouch for their disks, it hears each {@link Witness} before it answers. It commits its mark before any other change, and
+ * forgets old marks only once it has heard every worker.
  */
 final class Reign {
     /** How long to wait for workers that do not speak. One that speaks later is still believed. */
@@ -24,9 +25,11 @@ final class Reign {
     private final Replica replica;
     private final long term;
     private final Transaction mark;
+    private final Transaction forgetting;
     private final Set<String> unheard = ConcurrentHashMap.newKeySet();
-    private final Deadline hearingEnds = Deadline.after(HEARING);
+    private final Deadline hearingEnds;
     private volatile boolean marked;
+    private volatile boolean tidied;
     private volatile Objection objection;
 
     private record Objection(Doubt doubt, Transaction transaction) {}
@@ -36,11 +39,12 @@ final class Reign {
         this.replica = replica;
         this.term = term;
         this.mark = Timeline.beginReign(inherited);
-        if (needsHearing) {
-            Member.allIn(inherited).stream()
-                    .filter(member -> !member.gateway())
-                    .forEach(worker -> unheard.add(worker.id()));
-        }
+        this.forgetting = Timeline.forgetOldMarks(inherited);
+        this.tidied = forgetting.writesNothing();
+        this.hearingEnds = Deadline.after(needsHearing ? HEARING : Duration.ZERO);
+        Member.allIn(inherited).stream()
+                .filter(member -> !member.gateway())
+                .forEach(worker -> unheard.add(worker.id()));
     }
 
     boolean isOf(Replica leader, long leaderTerm) {
@@ -77,6 +81,11 @@ final class Reign {
         if (!marked) {
             commit(mark, deadline);
             marked = true;
+        }
+        if (!tidied && unheard.isEmpty()) {
+            // If this fails, or has grown too old to judge, a later leader does it.
+            tidied = true;
+            replica.submit(forgetting.requestId(), forgetting.encode(), deadline);
         }
         return replica.submit(id, transaction, deadline);
     }

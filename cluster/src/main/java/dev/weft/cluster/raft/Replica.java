@@ -310,7 +310,7 @@ final class Replica implements AutoCloseable {
                 termAfter,
                 last,
                 machine.confirmed(),
-                doubt.isPresent(),
+                doubt.isPresent() || catchUp.isFragment(last),
                 catchUp.isUnfinished(last),
                 gate.caughtUp(last),
                 gate.isUnvouched(),
@@ -319,6 +319,10 @@ final class Replica implements AutoCloseable {
 
     boolean isPartWayThroughCatchUp() {
         return catchUp.isUnfinished(last());
+    }
+
+    boolean holdsFragment() {
+        return catchUp.isFragment(last());
     }
 
     long acknowledgedBy(Address follower) {

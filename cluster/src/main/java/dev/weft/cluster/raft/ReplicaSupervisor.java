@@ -153,7 +153,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         Replica replica = replica();
         Optional<String> obstacle = replica.gate().isShut() ? whyNotAnswering() : Optional.empty();
         if (replica.isPartWayThroughCatchUp() && replica.leader().isEmpty()) {
-            reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
+            goBack(replica);
             replica = replica();
         }
         Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
@@ -163,6 +163,15 @@ final class ReplicaSupervisor implements AutoCloseable {
             nameNewVotersIfDue();
         }
         return obstacle;
+    }
+
+    private void goBack(Replica replica) throws InterruptedException {
+        if (!replica.holdsFragment()) {
+            reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
+        } else if (require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)).stream()
+                .anyMatch(ReplicaStatus::hasWholeCatalog)) {
+            reopenAfter(replica, "it has only a part of the catalog, and another has a whole one", folder::dropFragment);
+        }
     }
 
     private void nameNewVotersIfDue() throws InterruptedException {
@@ -326,7 +335,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 kept.map(Replica.Promises::quorumCaller)
                         .orElseGet(() -> new QuorumCaller(self, clusterId, rpc, incarnations)),
                 onSnapshot);
-        kept.ifPresent(promises -> replica.gate().learn(new RejoinRule.Bound(promises.term(), last, false)));
+        kept.ifPresent(promises -> replica.gate().resume(promises.term(), last));
         changeDue = FolderChange.NONE;
         failure = Optional.empty();
         opened = new Opened(replica, new Rejoiner(replica, gateways, threads));

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -16,6 +17,9 @@ import java.util.UUID;
  */
 final class Timeline {
     static final int MARKS_KEPT = 256;
+
+    /** This keeps the transaction small. */
+    private static final int FORGOTTEN_AT_ONCE_MAX = 4096;
 
     private static final String MARK_PREFIX = "cluster/reign/";
     private static final String DOUBT_KEY = "cluster/doubt";
@@ -39,12 +43,19 @@ final class Timeline {
         }
     }
 
-    /** Adds a mark, and forgets the oldest beyond those that are kept. */
     static Transaction beginReign(Snapshot snapshot) {
-        Transaction.Builder change = Transaction.on(snapshot).put(MARK_PREFIX + UUID.randomUUID(), true);
-        snapshot.scan(MARK_PREFIX).stream()
-                .sorted(comparingLong(Entry::revision).reversed())
-                .skip(MARKS_KEPT - 1)
+        return Transaction.on(snapshot)
+                .put(MARK_PREFIX + UUID.randomUUID(), true)
+                .build();
+    }
+
+    /** Forgets the oldest marks beyond those that are kept. A worker that has not been heard since may still need them. */
+    static Transaction forgetOldMarks(Snapshot snapshot) {
+        Transaction.Builder change = Transaction.on(snapshot);
+        List<Entry> marks = snapshot.scan(MARK_PREFIX);
+        marks.stream()
+                .sorted(comparingLong(Entry::revision))
+                .limit(Math.clamp(marks.size() - MARKS_KEPT, 0, FORGOTTEN_AT_ONCE_MAX))
                 .forEach(old -> change.delete(old.key()));
         return change.build();
     }

@@ -23,6 +23,12 @@ final class VoterGate {
         bound = bound == null ? found : new Bound(bound.term(), found.last(), found.leaderless());
     }
 
+    /** Opens for a log that keeps all that was promised. It is caught up at once, since its replica may stop at once. */
+    synchronized void resume(long term, LogPosition last) {
+        learn(new Bound(term, last, false));
+        caughtUp(last);
+    }
+
     /**
      * Takes a bound that the operator forced. It may give up commits, so from now on we help only a leader of a new
      * {@link Lineage}.

@@ -109,6 +109,13 @@ final class RejoinRuleTest {
         assertThat(gate.mayVote(4, bound, behind)).isTrue();
     }
 
+    @Test
+    void aGateThatResumesCanHandItsPromisesOnBeforeAnyoneHasAskedIt() {
+        VoterGate gate = new VoterGate();
+        gate.resume(3, new LogPosition(3, 21));
+        assertThat(gate.reached()).contains(new LogPosition(3, 21));
+    }
+
     private static Verdict decide(ReplicaStatus self, ReplicaStatus... others) {
         return RejoinRule.decide(self, List.of(others), false);
     }

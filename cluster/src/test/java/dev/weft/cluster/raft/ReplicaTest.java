@@ -226,6 +226,20 @@ final class ReplicaTest {
         assertThat(folder.catchUpGoal()).isEqualTo(LogPosition.NONE);
     }
 
+    /** Otherwise the others could go on without an operator, and without commits that only its earlier disk had. */
+    @Test
+    void aGatewayThatBeganEmptyCountsAsHavingLostItsDiskUntilItIsAbreast() throws Exception {
+        replica.append(entries(1, LogPosition.NONE, 3), 7);
+        replica.append(entries(1, new LogPosition(1, 2), 3), 7);
+        assertThat(replica.status("").blank()).isTrue();
+        assertThat(new CatchUp(folder).isFragment(replica.last()))
+                .as("after a restart")
+                .isTrue();
+
+        replica.append(entries(1, new LogPosition(1, 5), 2), 7);
+        assertThat(replica.status("").blank()).isFalse();
+    }
+
     @Test
     void aGatewayOfAnotherClusterIsNotFollowed() {
         Address other = gateways.get(1);

@@ -22,6 +22,7 @@ final class TimelineTest {
         for (int reign = 0; reign < Timeline.MARKS_KEPT + 5; reign++) {
             seen.add(beginReign());
             seen.add(change());
+            state.apply(Timeline.forgetOldMarks(state.snapshot()));
         }
         assertThat(seen).noneMatch(this::lacks);
         assertThat(state.snapshot().scan("cluster/")).hasSize(Timeline.MARKS_KEPT);

@@ -1,5 +1,7 @@
 package dev.weft.acceptance.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.weft.cluster.CatalogRecovery;
@@ -9,12 +11,19 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.harness.PortRange;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
 import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.node.StoreNode;
 import java.io.IOException;
@@ -22,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +62,7 @@ abstract class RecoverableCluster {
             .mapToObj(number -> new Address("127.0.0.1", ports.first() + number))
             .toList();
     private final Map<Integer, CompletableFuture<Node>> nodes = new ConcurrentHashMap<>();
+    private volatile Predicate<String> withheld = _ -> false;
     private Path root;
 
     @BeforeAll
@@ -60,13 +72,14 @@ abstract class RecoverableCluster {
         nodes.values().forEach(CompletableFuture::join);
     }
 
-    /** The first two gateways lose their disks. The third must be down. */
+    /** The first two gateways lose their disks. The third is started if it is down. */
     void recoverFromTheThirdGateway() throws IOException {
         stop(0, 1);
         for (int lost = 0; lost < 2; lost++) {
             MoreFiles.deleteRecursively(directory(lost), RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        launch(0, 1, 2);
+        withheld = _ -> false;
+        launch(IntStream.range(0, 3).filter(number -> !nodes.containsKey(number)).toArray());
         await("the recovery", () -> {
             if (nodes.values().stream().allMatch(CompletableFuture::isDone)) {
                 return true;
@@ -74,6 +87,25 @@ abstract class RecoverableCluster {
             CatalogRecovery.force(gateways, Secret.NONE, false);
             return false;
         });
+    }
+
+    /** Goes on until a file that was written while the third gateway was down has been deleted. */
+    void collectNewGarbage() {
+        List<FileRef> garbage = new ArrayList<>();
+        await("a collection", () -> {
+            try (OpenLease open = store().openLease("garbage")) {
+                garbage.add(write(open.lease()));
+            }
+            IntStream.range(0, 2).forEach(this::maintain);
+            Map<FileRef, List<Member>> holders = store().locate(garbage);
+            return garbage.stream()
+                    .anyMatch(file -> holders.getOrDefault(file, List.of()).isEmpty());
+        });
+    }
+
+    /** Drops a leader's messages of entries to the third gateway where the rule says, which gets the bytes as text. */
+    void withholdFromTheThirdGateway(Predicate<String> rule) {
+        withheld = rule;
     }
 
     Path directory(int number) {
@@ -104,7 +136,7 @@ abstract class RecoverableCluster {
                         .build());
     }
 
-    private void launch(int... numbers) {
+    void launch(int... numbers) {
         for (int number : numbers) {
             nodes.put(number, CompletableFuture.supplyAsync(() -> start(number), Thread.ofPlatform()::start));
         }
@@ -115,7 +147,7 @@ abstract class RecoverableCluster {
         ClusterNode cluster = ClusterNode.start(NodeSettings.builder(directory, gateways, ports.first() + number)
                 .machine("machine-" + number)
                 .computes(number >= WORKER)
-                .build());
+                .build(), Links::new);
         try {
             var disk = new DirectoryDisk(directory.resolve("store"));
             return new Node(cluster, new StoreNode(cluster, disk, Thread::startVirtualThread, new Random()));
@@ -159,5 +191,29 @@ abstract class RecoverableCluster {
             LockSupport.parkNanos(100_000_000);
         }
         throw new AssertionError("Gave up waiting for " + what, setback);
+    }
+
+    private final class Links implements Rpc {
+        private final Rpc real;
+
+        Links(Rpc real) {
+            this.real = real;
+        }
+
+        @Override
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+            real.handleWithBytes(endpoint, handler);
+        }
+
+        @Override
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
+            if (endpoint.name().equals("raft.append")
+                    && peer.address().equals(gateways.getLast())
+                    && withheld.test(new String(request.data().array(), ISO_8859_1))) {
+                throw new Unreachable(peer, "the message is withheld", null);
+            }
+            return real.exchange(peer, endpoint, request, timeout);
+        }
     }
 }

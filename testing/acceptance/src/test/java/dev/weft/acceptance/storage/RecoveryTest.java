@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,20 +49,6 @@ final class RecoveryTest extends RecoverableCluster {
 
         recoverFromTheThirdGateway();
         await("a read", () -> node(0).cluster().catalog().snapshot().get("lost").isEmpty());
-    }
-
-    /** Goes on until a file that was written while the third gateway was down has been deleted. */
-    private void collectNewGarbage() {
-        List<FileRef> garbage = new ArrayList<>();
-        await("a collection", () -> {
-            try (OpenLease open = store().openLease("garbage")) {
-                garbage.add(write(open.lease()));
-            }
-            IntStream.range(0, 2).forEach(this::maintain);
-            Map<FileRef, List<Member>> holders = store().locate(garbage);
-            return garbage.stream()
-                    .anyMatch(file -> holders.getOrDefault(file, List.of()).isEmpty());
-        });
     }
 
     @Test

@@ -1,0 +1,16 @@
+# A replica that failed again just after it was reopened needed both other gateways
+
+- **Area:** catalog
+- **Class:** HANG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `RejoinRuleTest.aGateThatResumesCanHandItsPromisesOnBeforeAnyoneHasAskedIt`
+
+**How it showed.** By reading, in a search for ways in which `FailedStepsTest` might fail. It was not seen in a cluster, and the test covers only the gate.
+
+**Cause.** A reopened replica takes over the promises of the one before, but handed them on only once somebody had asked whether it was caught up, which could take 50 ms. After a second failed write within that time, its successor had to ask the other gateways.
+With one of three down, that stopped the catalog until it was back.
+
+**Fix.** The replica is caught up from the moment that it takes the promises over.
+
+**Cost.** None.
