@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 315, 299 are fixed and 16 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 319, 303 are fixed and 16 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -17,6 +17,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
 | LOSS | [A follower with a slow disk acknowledged a new leader's entries without writing them](follower-acknowledged-entries-it-never-wrote.md) |  | fixed |
+| LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
 | LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
 | LOSS | [The folder of the catalog's log was not synced after a segment or a term was saved](log-folder-was-not-synced.md) |  | fixed |
 | LOSS | [After a single gateway was put back to an old disk, what it confirmed afterwards was lost too](old-disk-of-the-only-gateway-went-unnoticed.md) | B17 | fixed |
@@ -27,7 +28,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
 | LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
 | LOSS | [A recovery that lost an earlier one could use its revisions again, and nobody noticed](two-recoveries-could-share-a-lineage.md) |  | fixed |
+| LOSS | [A worker that had been away for 256 leaders no longer showed up old disks](witness-was-forgotten-after-256-leaders.md) |  | fixed |
 | WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
+| WRONG | [A gateway without a majority went by the attached catalogs that it had last known](dropped-catalog-was-usable-without-a-majority.md) |  | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
 | WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
@@ -39,6 +42,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
+| HANG | [A replica that failed again just after it was reopened needed both other gateways](reopened-replica-could-forget-its-promises.md) |  | fixed |
 | HANG | [A gateway whose replica closed itself after a disk error could stay out until it was restarted](replica-that-closed-itself-never-came-back.md) |  | fixed |
 | HANG | [A flipped bit in the leader's image kept a replaced gateway out](rotten-image-kept-a-gateway-out.md) | B13 | fixed |
 | HANG | [One slow check of the catalog's files put off the next by a hundred times as long](slow-check-put-off-the-next.md) |  | fixed |

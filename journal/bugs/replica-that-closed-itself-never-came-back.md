@@ -14,3 +14,5 @@ closing thread after 20 seconds, but here Ratis's thread had begun the closing. 
 **Fix.** After those 20 seconds all of the replica's threads are interrupted. The next replica still starts only when the thread that writes the log has ended. `FailedStepsTest` is unchanged.
 
 **Cost.** Such a gateway is out for 20 seconds.
+
+**Second look.** The same failure was met once in six runs of `FailedStepsTest` before the fix, and traced to the same cause by reading. The thread that writes the log can begin the closing too, and is not in the replica's thread group, which may hold threads of ours. So Ratis's threads are now found by their names; that case was not forced.

@@ -71,6 +71,8 @@ final class Replica implements AutoCloseable {
     /** How long closing may take while the disk is idle, before Ratis is taken to wait for something that never comes. */
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(20);
 
+    private static final Duration INTERRUPT_PERIOD = Duration.ofSeconds(1);
+
     /**
      * What a replica that had caught up may have promised, as its process remembers it. Memory cannot be put back as a
      * disk can, so a successor in the same process whose log bears this out need not ask the other gateways. It votes
@@ -672,15 +674,25 @@ final class Replica implements AutoCloseable {
         if (closeDue == null || machine.awaitsDisk(Long.MAX_VALUE)) {
             closeDue = Deadline.after(CLOSE_PATIENCE);
         } else if (closeDue.passed()) {
-            // Ratis waits for every commit to be applied, which never happens if its log fails meanwhile. It also
-            // waits,
-            // under the log's lock, for a thread that needs that lock. Its own thread does so if it began the closing.
+            // Ratis waits for every commit to be applied, which never happens if its log fails meanwhile.
             closing.interrupt();
-            ratisThreads.interrupt();
+            interruptRatis();
+            closeDue = Deadline.after(INTERRUPT_PERIOD);
         }
         return !closing.isAlive()
                 && !machine.awaitsDisk(Long.MAX_VALUE)
                 && machine.logWriter().filter(Thread::isAlive).isEmpty();
+    }
+
+    /**
+     * After a failure Ratis closes itself on the thread that met it. That thread holds the log's lock while it waits for
+     * the one that trims the log's cache, which may be waiting for the lock. Not all of Ratis's threads are in our group,
+     * but all are named after the member.
+     */
+    private void interruptRatis() {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith(division.getMemberId() + "-"))
+                .forEach(Thread::interrupt);
     }
 
     /** The process is about to end, so this waits only so long for a disk that does not answer. */

@@ -170,7 +170,8 @@ final class ReplicaSupervisor implements AutoCloseable {
             reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
         } else if (require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)).stream()
                 .anyMatch(ReplicaStatus::hasWholeCatalog)) {
-            reopenAfter(replica, "it has only a part of the catalog, and another has a whole one", folder::dropFragment);
+            reopenAfter(
+                    replica, "it has only a part of the catalog, and another has a whole one", folder::dropFragment);
         }
     }
 

@@ -79,7 +79,9 @@ abstract class RecoverableCluster {
             MoreFiles.deleteRecursively(directory(lost), RecursiveDeleteOption.ALLOW_INSECURE);
         }
         withheld = _ -> false;
-        launch(IntStream.range(0, 3).filter(number -> !nodes.containsKey(number)).toArray());
+        launch(IntStream.range(0, 3)
+                .filter(number -> !nodes.containsKey(number))
+                .toArray());
         await("the recovery", () -> {
             if (nodes.values().stream().allMatch(CompletableFuture::isDone)) {
                 return true;
@@ -144,10 +146,12 @@ abstract class RecoverableCluster {
 
     private Node start(int number) {
         Path directory = directory(number);
-        ClusterNode cluster = ClusterNode.start(NodeSettings.builder(directory, gateways, ports.first() + number)
-                .machine("machine-" + number)
-                .computes(number >= WORKER)
-                .build(), Links::new);
+        ClusterNode cluster = ClusterNode.start(
+                NodeSettings.builder(directory, gateways, ports.first() + number)
+                        .machine("machine-" + number)
+                        .computes(number >= WORKER)
+                        .build(),
+                Links::new);
         try {
             var disk = new DirectoryDisk(directory.resolve("store"));
             return new Node(cluster, new StoreNode(cluster, disk, Thread::startVirtualThread, new Random()));
