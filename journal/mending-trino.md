@@ -38,3 +38,5 @@ These runs followed, each on one node. Planning takes most of the time, and five
 With the seeds 2300179 and 2300275, DuckDB gives NULL for a constant beside an unused aggregate in a `LEFT JOIN LATERAL` that finds no rows. An aggregation without keys always has one row, so Weft's answer is right.
 
 Random statements now find little, and aimed ones found more: reading the rules around each fault, and trying the ends of each type, found several more faults that no seed had met. The generator has no times of day and no zones, and cannot tell equal values apart, so look there first.
+A reading of the rules that the generator does not reach bore that out. Within an hour it found wrong answers in [limits with ties](bugs/limit-took-any-rows-of-a-limit-with-ties.md), [totals](bugs/limit-dropped-the-total-of-no-rows.md), [right joins with a `LATERAL`](bugs/right-join-repeated-the-rows-of-a-lateral.md),
+[rows of sums](bugs/row-of-sums-tested-its-conditions-once.md) and [distinct counts over attached tables](bugs/two-distinct-counts-lost-the-group-of-null.md). About fifty of Trino's rules were read then, so more such faults are likely in the others.

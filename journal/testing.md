@@ -130,6 +130,11 @@ The test of a move is **stricter** in that one gateway is behind, one comes late
 The correction of `FailedStepsTest` is **as strict**: the old wait gave a hundred changes and all their failures the patience of one, and the test had cut a leader off before the others had caught up, which is [a known bug](bugs/restart-with-a-gateway-down-stops-the-catalog.md) with its own test. No assertion went.
 The test of a hanging image is **stricter**: it adds a change that every gateway must wait for, and demands the same.
 
+Three tests of SQL changed with its last fixes. `WriteOutcomesTest` is **as strict** where it replaced its known bug: the old case let a settling succeed in the midst of a commit and asked that the commit be undone, which no foreign storage can do, while the promise
+is only that nothing commits after a settling that succeeded. The new case demands that the settling fail until then. `FarDatesTest` is **stricter**: each old comparison is among its forms, with a constant at least as far out, and is now asked as a column too.
+`DifferentialTest` keeps its seeds and its check but draws other statements, so it is **wider, not the same**; what the old draws had found is kept in scripts. By reading, its verdict does not vary: rows are sorted, finite doubles are halves and sum exactly, the two zeros
+are printed alike and nothing divides by them, and each `LIMIT` and frame of rows is ordered by all that is used.
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

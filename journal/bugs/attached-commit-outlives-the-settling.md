@@ -18,3 +18,5 @@ We rely on the storage not to carry out a request long after it has failed or it
 
 **Cost.** Two commits in the cluster's catalog for each one to an attached catalog, and short-lived keys under `committing/`. A paused gateway cannot be told from a dead one, so if one dies in the midst of such a commit, that user cannot settle until it is started again or drained.
 Nor can she while a long one of her own is running, such as `expire_snapshots`.
+
+**Second look.** By reading, a record is removed only after its commit has returned, one that arrives late goes too, and a backup holds none. The record of [a gateway that came back as a worker](former-gateway-kept-a-user-from-settling.md) stayed.

@@ -13,3 +13,5 @@
 **Fix.** Each procedure of an attached catalog is wrapped as those methods are. The connectors' other ways to change something were read: the end of a transaction publishes nothing in either, and `ALTER TABLE ... EXECUTE` goes through the metadata.
 
 **Cost.** As for [any commit to an attached catalog](attached-commit-outlives-the-settling.md).
+
+**Second look.** The parameters of each procedure were read. The fix had broken [one whose first is not the session](unregistering-from-a-catalog-service-failed.md).

@@ -15,3 +15,5 @@
 A timestamp itself is compared with a date by making the date a timestamp, so `at < DATE '5881580-07-11'` still gives the clear error of that cast.
 
 **Cost.** Such a comparison skips no files.
+
+**Second look.** Such comparisons were run in an `UPDATE` and over an Iceberg table that is partitioned by year, and were right.

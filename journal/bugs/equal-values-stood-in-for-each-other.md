@@ -15,3 +15,6 @@ The same held for 0 and -0. And `hour(t) = 10` above `PARTITION BY t` or `GROUP 
 
 **Cost.** In a join on doubles or on timestamps with zones, a filter on one side's key no longer narrows the other side's scan when the query is planned. The join's keys still do while it runs.
 A model whose source joins twins now reads each side's own value. If it was given the other side's before, it trains on to other bits than it would have.
+
+**Second look.** Each user of the inference was read, and twins were run through joins, set operations, distinct aggregates and subqueries; three tables joined on doubles still get hash joins. The fix held, but [two more rules](equal-values-were-merged-before-a-condition.md) and [a third](row-of-sums-tested-its-conditions-once.md) merged twins.
+A job of an older release whose rows this changes [fails its check](job-across-an-upgrade-mixes-mended-rows.md), by reading.

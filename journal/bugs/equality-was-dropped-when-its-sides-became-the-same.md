@@ -13,3 +13,5 @@
 **Fix.** An equality of two computed values stays as it is written if they share a column, or if their type can hold a NULL or a NaN. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Nothing is concluded from such an equality about the other side of a join.
+
+**Second look.** By reading, an equality that is left out of the inference is kept by each of its users, and still becomes a join's key. No other pair of sides was found that can become one and be unknown.

@@ -13,3 +13,5 @@
 **Fix.** A commit gives up its turn as soon as it has to wait for its client. Turns only spare conflicts, so it needs none to go on.
 
 **Cost.** None.
+
+**Second look.** By reading, the wait is announced by the thread that holds the turn, since the witness and the listener are both bound to that thread alone, and the turn is ended once. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** It skips a `CASE` of a type whose values need not equal themselves. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** `CASE d WHEN d` was run in a view, an `UPDATE` and a `DELETE` from an Iceberg table, and was right.

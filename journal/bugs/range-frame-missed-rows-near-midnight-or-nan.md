@@ -13,3 +13,5 @@
 **Fix.** `RangeFrames` has times compared as timestamps of one day, and such numbers after a flag for NaN. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). Offsets of months, and the largest offsets of `ROWS`, `GROUPS`, `lead` and `ntile`, were right.
 
 **Cost.** Two more columns for each edge of such a frame.
+
+**Second look.** Such frames were run in a view, a recursive query, `MERGE`, `DELETE`, over an Iceberg table and with offsets from a column, and were right. [An infinite offset](infinite-range-missed-the-other-infinity.md) was not, and one of millions of years from a time of day fails with an overflow.

@@ -16,3 +16,4 @@ A restarted `INSERT` can still leave files that the table does not name. Iceberg
 **Cost.** One more listing of the new table's folder.
 
 **Second look.** By reading, only files with the statement's own id are deleted, and the commit then checks that all which it names are there. Nothing was found.
+A second reader added that an attempt which comes second is refused, and that the files of a replaced table bear another id.

@@ -14,3 +14,5 @@ It also gives the least time as an `int`, so that `t > TIME '00:00:00.000'` fail
 **Fix.** The type now reports its true range. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The day's last second was compared in a `MERGE` and over an Iceberg table, and the answers were right.

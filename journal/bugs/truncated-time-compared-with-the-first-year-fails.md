@@ -14,3 +14,5 @@ It was met while trying to break the fix for [the last year](truncated-time-comp
 **Fix.** `CalendarMends` gives those rules only constants within 50,000 years of now, in place of two cures for single cases. Dates, timestamps of four precisions and timestamps with zones were then compared with constants at both ends of each type, which also found [a wrong answer for times of day](time-of-day-compared-with-the-last-second.md).
 
 **Cost.** Such a comparison skips no files.
+
+**Second look.** Such comparisons were run in a `DELETE`, and in a query and a `DELETE` of an Iceberg table that is partitioned by year, and were right.

@@ -40,3 +40,9 @@ SELECT count(*) AS n FROM fine WHERE repeated BETWEEN TIMESTAMP '2026-11-01 05:0
 SELECT count(*) AS n FROM fine WHERE CAST(country AS char(2)) = CHAR 'DE';
 > n
 > 1
+
+-- A row that cannot be cast is NULL in each of its fields.
+SELECT TRY_CAST(ROW(a, b) AS row(x int, y int)).x AS x FROM UNNEST(ARRAY['1', '2'], ARRAY['z', '3']) u(a, b) ORDER BY a;
+> x
+> NULL
+> 2

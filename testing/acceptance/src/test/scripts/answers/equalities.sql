@@ -48,3 +48,21 @@ SELECT count(*) AS n FROM (SELECT t, rank() OVER (PARTITION BY t ORDER BY hour(t
 SELECT count(*) AS split FROM (SELECT t, count(*) AS n FROM cities GROUP BY t) WHERE hour(t) = 10 AND n < 2;
 > split
 > 0
+
+-- Nor is a subquery's condition on the outer row left with one of them for both.
+SELECT h, (SELECT count(DISTINCT t) FROM cities WHERE hour(t) = h) AS instants, (SELECT count(*) FROM cities WHERE hour(t) = h GROUP BY t) AS n
+FROM (VALUES 10, 19) x(h) ORDER BY h;
+> h | instants | n
+> 10 | 1 | 1
+> 19 | 1 | 1
+SELECT count(*) AS n FROM cities l WHERE EXISTS (SELECT 1 FROM cities r WHERE r.t = l.t AND hour(r.t) = hour(l.t));
+> n
+> 2
+SELECT (SELECT r.d FROM cities r WHERE r.t = l.t AND hour(r.t) = hour(l.t) ORDER BY r.d LIMIT 1) FROM cities l;
+> ERROR: line 1:9: Given correlated subquery is not supported
+CREATE TABLE readings AS SELECT * FROM UNNEST(ARRAY[REAL '0', REAL '0', REAL '1'], ARRAY[5, 4, 3]) x(r, n);
+> changed: 3
+SELECT (SELECT n FROM readings WHERE r = d ORDER BY n LIMIT 1) AS least FROM cities;
+> least
+> 4
+> 4

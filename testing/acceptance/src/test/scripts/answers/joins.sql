@@ -65,3 +65,18 @@ SELECT id, (SELECT t.a FROM UNNEST(IF(id = 1, ARRAY[7], ARRAY[]))) AS again, (SE
 > id | again | always
 > 1 | 5 | 5
 > 2 | NULL | 0
+
+-- A right or full join shows each unmatched row of a LATERAL, an UNNEST or a JSON_TABLE once.
+SELECT id, x FROM t RIGHT JOIN LATERAL (VALUES 1, 7) u(x) ON id = x ORDER BY x;
+> id | x
+> 1 | 1
+> NULL | 7
+CREATE TABLE nobody (id bigint);
+SELECT (SELECT count(*) FROM nobody FULL JOIN LATERAL (VALUES 1, 7) ON true) AS listed,
+    (SELECT count(*) FROM nobody RIGHT JOIN UNNEST(ARRAY[1, 7]) WITH ORDINALITY u(x, place) ON true) AS unnested,
+    (SELECT count(*) FROM nobody RIGHT JOIN JSON_TABLE('[1, 7]', 'lax $[*]' COLUMNS (x int PATH 'lax $')) ON true) AS parsed,
+    (SELECT count(*) FROM t FULL JOIN UNNEST(CAST(ARRAY[] AS array(int))) u(x) ON true) AS unmatched;
+> listed | unnested | parsed | unmatched
+> 2 | 2 | 2 | 2
+SELECT id FROM t RIGHT JOIN UNNEST(ARRAY[a]) u(x) ON true;
+> ERROR: line 1:42: LATERAL reference not allowed in RIGHT JOIN

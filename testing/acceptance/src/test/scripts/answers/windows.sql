@@ -51,3 +51,14 @@ FROM (VALUES nan(), nan(), 1, 2, 5, NULL) x(d) ORDER BY d;
 > NaN | 2 | 2
 > NaN | 2 | 2
 > NULL | 1 | 1
+
+-- An infinite range reaches from one infinity to the other.
+SELECT count(*) OVER (ORDER BY d RANGE BETWEEN infinity() PRECEDING AND infinity() FOLLOWING) AS around,
+    count(*) OVER (ORDER BY d DESC NULLS FIRST RANGE infinity() PRECEDING) AS above
+FROM (VALUES -infinity(), 1, infinity(), nan(), NULL) x(d) ORDER BY d;
+> around | above
+> 3 | 3
+> 3 | 2
+> 3 | 1
+> 1 | 1
+> 1 | 1

@@ -640,6 +640,20 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void aTableLeavesItsCatalogServiceWithItsFiles() throws IOException {
+        try (var lake = Warehouse.attach("leaving", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Map<String, Integer> files = lake.files();
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("unregistering", keys(s3.endpoint())));
+                lake.execute("CALL unregistering.system.unregister_table('main', 't')");
+                lake.refuses("TABLE unregistering.main.t", "does not exist");
+            }
+            assertThat(lake.files()).isEqualTo(files);
+        }
+    }
+
+    @Test
     void aTableOfACatalogServiceSparesAnotherInTheSameFolder() throws IOException {
         try (var lake = Warehouse.attach("sharing", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t AS SELECT 2 x");
@@ -792,6 +806,17 @@ final class OtherPeoplesFilesTest {
             assertThat(left).doesNotExist();
             assertThat(lake.session().longValue("SELECT count(DISTINCT x) FROM t WHERE x > 0"))
                     .isEqualTo(300_000);
+        }
+    }
+
+    @Test
+    void twoDistinctCountsKeepTheGroupOfNull() throws IOException {
+        try (var lake = Warehouse.attach("counted", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT nullif(i % 3, 0) k, i a, i % 100 b FROM UNNEST(sequence(1, 3000)) x(i)");
+
+            assertThat(lake.session().rows("SELECT count(DISTINCT a), count(DISTINCT b) FROM t GROUP BY k"))
+                    .hasSize(3)
+                    .containsOnly(List.of(1000L, 100L));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.sql.DynamicFilters;
 import io.trino.sql.PlannerContext;
+import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.In;
@@ -20,15 +21,20 @@ import io.trino.sql.planner.plan.AssignUniqueId;
 import io.trino.sql.planner.plan.FilterNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
+import io.trino.sql.planner.plan.LimitNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.SimplePlanRewriter.RewriteContext;
+import io.trino.sql.planner.plan.TopNNode;
 import io.trino.sql.planner.plan.TopNRankingNode;
 import io.trino.sql.planner.plan.WindowNode;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -142,8 +148,32 @@ public final class EqualityMends {
                 IrUtils.combineConjuncts(splitting.get(true)));
     }
 
+    @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitLimit")
+    public static Optional<?> decorrelateLimit(MethodHandle original, Object visitor, LimitNode limit, Void context)
+            throws Throwable {
+        return unlessTwinsMerge((Optional<?>) original.invoke(visitor, limit, context));
+    }
+
+    @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitTopN")
+    public static Optional<?> decorrelateTopRows(MethodHandle original, Object visitor, TopNNode top, Void context)
+            throws Throwable {
+        return unlessTwinsMerge((Optional<?>) original.invoke(visitor, top, context));
+    }
+
+    /**
+     * A subquery's conditions on the outer row are moved above its grouping or its limit, which then goes by the
+     * columns that they use. A condition that tells twins apart would see only one of them there.
+     */
+    static Optional<?> unlessTwinsMerge(Optional<?> decorrelated) {
+        return decorrelated.filter(subquery -> {
+            Set<Symbol> keys = PrivateField.<Set<Symbol>>of(subquery.getClass(), "symbolsToPropagate").get(subquery);
+            return PrivateField.<List<Expression>>of(subquery.getClass(), "correlatedPredicates").get(subquery).stream()
+                    .noneMatch(condition -> tellsTwinsApart(condition, keys));
+        });
+    }
+
     /** Whether it does anything but compare such a key. */
-    private static boolean tellsTwinsApart(Expression expression, List<Symbol> keys) {
+    private static boolean tellsTwinsApart(Expression expression, Collection<Symbol> keys) {
         if (expression instanceof Reference column) {
             return Equality.hasTwins(column.type()) && keys.contains(Symbol.from(column));
         }
@@ -152,6 +182,13 @@ public final class EqualityMends {
                 || IrExpressions.matchComparison(expression) != null
                 || DynamicFilters.isDynamicFilter(expression);
         return expression.children().stream()
-                .anyMatch(part -> !(compares && part instanceof Reference) && tellsTwinsApart(part, keys));
+                .anyMatch(part -> !(compares && isColumnInAnyPrecision(part)) && tellsTwinsApart(part, keys));
+    }
+
+    /** A cast between a {@code REAL} and a {@code DOUBLE} leaves equal numbers equal. */
+    private static boolean isColumnInAnyPrecision(Expression value) {
+        return value instanceof Cast cast && Equality.hasNaN(cast.type())
+                ? cast.expression() instanceof Reference column && Equality.hasNaN(column.type())
+                : value instanceof Reference;
     }
 }

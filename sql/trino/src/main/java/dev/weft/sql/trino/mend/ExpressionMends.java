@@ -8,11 +8,13 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.trino.Session;
 import io.trino.metadata.Metadata;
+import io.trino.operator.scalar.TryCastFunction;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.expression.Variable;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
@@ -188,6 +190,18 @@ public final class ExpressionMends {
     @Mend("sql/planner/iterative/rule/SimplifyFilterPredicate.simplify")
     public static Object keepCaseOfNull(MethodHandle original, Match match) throws Throwable {
         return IrExpressions.isConstantNull(match.operand()) ? Optional.empty() : original.invoke(match);
+    }
+
+    /** A field of a row's {@code TRY_CAST} would be cast alone, and so not be NULL when another field cannot be cast. */
+    @Mend("sql/planner/iterative/rule/UnwrapRowSubscript$Rewriter.rewriteSubscript")
+    public static Expression keepTriedRow(
+            MethodHandle original, Object rewriter, FieldReference field, Void context, ExpressionTreeRewriter<Void> tree)
+            throws Throwable {
+        boolean tries = IrUtils.preOrder(field.base())
+                .anyMatch(part -> part instanceof Call call
+                        && call.type() instanceof RowType
+                        && call.function().name().functionName().equals(TryCastFunction.TRY_CAST_FUNCTION_NAME));
+        return tries ? tree.defaultRewrite(field, context) : (Expression) original.invoke(rewriter, field, context, tree);
     }
 
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */

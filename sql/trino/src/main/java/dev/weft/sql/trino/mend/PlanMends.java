@@ -3,16 +3,20 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.reflect.PrivateMethod;
 import io.trino.Session;
 import io.trino.SystemSessionProperties;
 import io.trino.matching.Captures;
 import io.trino.spi.type.CharType;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.analyzer.Scope;
 import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.iterative.Rule;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
@@ -20,8 +24,18 @@ import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.EnforceSingleRowNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
+import io.trino.sql.planner.plan.LimitNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
+import io.trino.sql.planner.plan.SimplePlanRewriter.RewriteContext;
+import io.trino.sql.tree.AliasedRelation;
+import io.trino.sql.tree.AstVisitor;
+import io.trino.sql.tree.Join;
+import io.trino.sql.tree.JoinOn;
+import io.trino.sql.tree.JsonTable;
+import io.trino.sql.tree.Lateral;
+import io.trino.sql.tree.Relation;
+import io.trino.sql.tree.Unnest;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +48,10 @@ import java.util.Set;
 public final class PlanMends {
     private PlanMends() {}
 
-    /** An aggregation without keys gives a row even for no input, and below a join that row would find partners. */
+    /**
+     * An aggregation without keys gives a row even for no input, and below a join that row would find partners. One
+     * with keys merges twins, which the join's condition may tell apart.
+     */
     @Mend("sql/planner/iterative/rule/PushPartialAggregationThroughJoin.getPushedAggregation")
     public static Optional<?> pushOnlyGroupsBelowJoin(
             MethodHandle original,
@@ -45,7 +62,11 @@ public final class PlanMends {
             Rule.Context context)
             throws Throwable {
         Optional<?> pushed = (Optional<?>) original.invoke(rule, aggregation, join, side, context);
-        return pushed.filter(node -> !((AggregationNode) node).getGroupingKeys().isEmpty());
+        Set<Symbol> tested = SymbolsExtractor.extractUnique(join.getFilter().orElse(Booleans.TRUE));
+        return pushed.filter(node -> {
+            List<Symbol> keys = ((AggregationNode) node).getGroupingKeys();
+            return !keys.isEmpty() && keys.stream().noneMatch(key -> Equality.hasTwins(key.type()) && tested.contains(key));
+        });
     }
 
     /** The same below an outer join, where the aggregation's keys are the join's. */
@@ -139,6 +160,88 @@ public final class PlanMends {
                 : (Rule.Result) original.invoke(rule, join, captures, context);
     }
 
+    /**
+     * Trino pairs each left row with the rows of a {@code LATERAL}, an {@code UNNEST} or a {@code JSON_TABLE}, and so cannot
+     * tell which of those have no match. In a right or full join they may not use the left row, so a plain join will do.
+     */
+    @Mend("sql/planner/RelationPlanner.visitJoin")
+    public static Object joinRightSideOnce(MethodHandle original, Object planner, Join join, Void context)
+            throws Throwable {
+        boolean keepsRightRows = join.getType() == Join.Type.RIGHT || join.getType() == Join.Type.FULL;
+        if (!keepsRightRows || !(join.getCriteria().orElse(null) instanceof JoinOn)) {
+            return original.invoke(planner, join, context);
+        }
+        Analysis analysis = PrivateField.<Analysis>of(planner.getClass(), "analysis").get(planner);
+        takeOutOfLeftSidesScope(join.getRight(), analysis.getScope(join), analysis);
+        AstVisitor<?, ?> relations = (AstVisitor<?, ?>) planner;
+        return PrivateMethod.call(
+                planner,
+                "planJoin",
+                analysis.getJoinCriteria(join),
+                join.getType(),
+                analysis.getScope(join),
+                relations.process(join.getLeft()),
+                relations.process(join.getRight()),
+                analysis.getSubqueries(join));
+    }
+
+    private static void takeOutOfLeftSidesScope(Relation right, Scope ofJoin, Analysis analysis) {
+        List<Relation> aliased = new ArrayList<>(List.of(right));
+        while (aliased.getLast() instanceof AliasedRelation alias) {
+            aliased.add(alias.getRelation());
+        }
+        Relation named = aliased.getLast();
+        if (named instanceof Lateral || named instanceof Unnest || named instanceof JsonTable) {
+            for (Relation relation : aliased) {
+                Scope own = analysis.getScope(relation);
+                analysis.setScope(relation, Scope.builder().like(ofJoin).withRelationType(own.getRelationId(), own.getRelationType()).build());
+            }
+        }
+    }
+
+    /** Under a {@code LIMIT}, a grouping without aggregates becomes a {@code DISTINCT}, which has no row for the total of no rows. */
+    @Mend("sql/planner/optimizations/LimitPushDown$Rewriter.visitAggregation")
+    public static PlanNode limitAboveTotals(
+            MethodHandle original, Object pusher, AggregationNode aggregation, RewriteContext<?> limit)
+            throws Throwable {
+        return (PlanNode) (aggregation.hasEmptyGroupingSet()
+                ? PrivateMethod.call(pusher, "visitPlan", aggregation, limit)
+                : original.invoke(pusher, aggregation, limit));
+    }
+
+    /** A limit with ties sorts its rows itself, so another limit must neither take its place nor move below it. */
+    @Mend("sql/planner/optimizations/LimitPushDown$Rewriter.visitLimit")
+    public static PlanNode limitAboveTies(MethodHandle original, Object pusher, LimitNode inner, RewriteContext<?> outer)
+            throws Throwable {
+        return (PlanNode) (inner.isWithTies()
+                ? PrivateMethod.call(pusher, "visitPlan", inner, outer)
+                : original.invoke(pusher, inner, outer));
+    }
+
+    @Mend("sql/planner/iterative/rule/MergeLimits.apply")
+    public static Rule.Result mergeOnlyPlainLimits(
+            MethodHandle original, Object rule, LimitNode outer, Captures captures, Rule.Context context)
+            throws Throwable {
+        return ((LimitNode) context.getLookup().resolve(outer.getSource())).isWithTies()
+                ? Rule.Result.empty()
+                : (Rule.Result) original.invoke(rule, outer, captures, context);
+    }
+
+    /** The distinct aggregates would be computed apart and joined by their keys, which loses a key that is NULL or NaN. */
+    @Mend("sql/planner/iterative/rule/MultipleDistinctAggregationsToSubqueries.isAggregationCandidateForSplittingToSubqueries")
+    public static boolean canComputeApart(MethodHandle original, AggregationNode aggregation) throws Throwable {
+        return aggregation.getGroupingKeys().isEmpty() && (boolean) original.invoke(aggregation);
+    }
+
+    /** The rule takes each argument of an aggregate for a column, and fails for a lambda. */
+    @Mend("sql/planner/iterative/rule/OptimizeMixedDistinctAggregations.canUsePreAggregate")
+    public static boolean canGroupByArguments(MethodHandle original, AggregationNode aggregation) throws Throwable {
+        return (boolean) original.invoke(aggregation)
+                && aggregation.getAggregations().values().stream()
+                        .flatMap(aggregate -> aggregate.getArguments().stream())
+                        .allMatch(Reference.class::isInstance);
+    }
+
     /** A subquery that groups by a column of the outer query cannot become a join this way. Trino fails a check instead of saying so. */
     @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitAggregation")
     public static Optional<?> decorrelateGroups(
@@ -147,7 +250,7 @@ public final class PlanMends {
                 PrivateField.<List<Symbol>>of(visitor.getClass(), "correlation").get(visitor);
         return aggregation.getGroupingKeys().stream().anyMatch(outer::contains)
                 ? Optional.empty()
-                : (Optional<?>) original.invoke(visitor, aggregation, context);
+                : EqualityMends.unlessTwinsMerge((Optional<?>) original.invoke(visitor, aggregation, context));
     }
 
     /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. */

@@ -121,11 +121,22 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                                 moment,
                                 offset));
             }
+            if (!Equality.hasNaN(key.type())) {
+                return edge;
+            }
+            Symbol reached = column(orOppositeOf(key, bound.toSymbolReference()));
             var order = node.getOrderingScheme().orElseThrow();
-            return Equality.hasNaN(key.type())
-                            && order.ordering(order.orderBy().getFirst()).isNullsFirst()
-                    ? edge(withNaNFirst(key), withNaNFirst(bound.toSymbolReference()))
-                    : edge;
+            return order.ordering(order.orderBy().getFirst()).isNullsFirst()
+                    ? edge(withNaNFirst(key), withNaNFirst(reached.toSymbolReference()))
+                    : new Edge(edge.key(), Optional.of(reached));
+        }
+
+        /** An infinite offset from one infinity reaches the other, although their sum is NaN. */
+        private Expression orOppositeOf(Expression key, Expression bound) {
+            return IrExpressions.ifExpression(
+                    IrExpressions.comparison(metadata, ComparisonOperator.EQUAL, bound, bound),
+                    bound,
+                    IrExpressions.call(metadata.resolveOperator(OperatorType.NEGATION, List.of(key.type())), key));
         }
 
         private static Call definitionOf(Symbol bound, PlanNode node) {

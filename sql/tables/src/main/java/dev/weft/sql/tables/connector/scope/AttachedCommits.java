@@ -10,6 +10,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.sql.tables.catalog.WeftError;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,10 +44,14 @@ public final class AttachedCommits {
         for (Entry entry : snapshot.scan(PREFIX)) {
             Commit commit = entry.as(Commit.class);
             if (commit.user().equals(user)) {
-                Member.in(snapshot, commit.gateway()).ifPresent(member -> gateways.put(entry.key(), member));
+                gatewayIn(snapshot, commit.gateway()).ifPresent(member -> gateways.put(entry.key(), member));
             }
         }
         return gateways;
+    }
+
+    private static Optional<Member> gatewayIn(Snapshot snapshot, String id) {
+        return Member.in(snapshot, id).filter(Member::gateway);
     }
 
     /**
@@ -85,7 +90,7 @@ public final class AttachedCommits {
 
     /**
      * Removes the records that this gateway has left behind, also in an earlier process, and those of gateways that
-     * have been removed. Each gateway calls it again and again, since it may fail, and a record may arrive late.
+     * have been removed or have started again as workers. Each gateway calls it again and again, since it may fail, and a record may arrive late.
      */
     public void removeEnded() {
         Snapshot snapshot = catalog.latest();
@@ -94,7 +99,7 @@ public final class AttachedCommits {
             String owner = entry.as(Commit.class).gateway();
             if (owner.equals(gateway)
                     ? !underWay.contains(entry.key())
-                    : Member.in(snapshot, owner).isEmpty()) {
+                    : gatewayIn(snapshot, owner).isEmpty()) {
                 change.delete(entry.key());
             }
         }

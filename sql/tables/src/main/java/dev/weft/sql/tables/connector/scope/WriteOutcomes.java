@@ -116,7 +116,7 @@ public final class WriteOutcomes {
         return aroundCommits(metadata, this::commitAttached);
     }
 
-    /** Records each call of such a connector's procedure as a commit. Its first parameter must be the session. */
+    /** Records each call of such a connector's procedure as a commit. One of its parameters must be the session. */
     public Procedure witnessingAttached(Procedure procedure) {
         MethodHandle original = procedure.getMethodHandle();
         MethodHandle witnessed = MethodHandles.insertArguments(CALL_ATTACHED, 0, this, original)
@@ -131,7 +131,8 @@ public final class WriteOutcomes {
     }
 
     private void callAttached(MethodHandle procedure, Object[] arguments) throws Throwable {
-        commitAttached((ConnectorSession) arguments[0], () -> procedure.invokeWithArguments(arguments));
+        int session = procedure.type().parameterList().indexOf(ConnectorSession.class);
+        commitAttached((ConnectorSession) arguments[session], () -> procedure.invokeWithArguments(arguments));
     }
 
     private static MethodHandle findCallAttached() {

@@ -11,6 +11,8 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.CommitWitness;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
@@ -37,9 +39,9 @@ final class WriteOutcomesTest {
     private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> ANN);
 
     private final MemoryCluster cluster = new MemoryCluster();
+    private final String gateway = cluster.addNode().self().id();
     private final ClusterNode other = cluster.addNode();
     private final Catalog catalog = other.catalog();
-    private final String gateway = cluster.addNode().self().id();
     private volatile boolean cutOff;
     private final AttachedCommits attachedCommits = new AttachedCommits(
             Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
@@ -204,6 +206,18 @@ final class WriteOutcomesTest {
         writeAttached(() -> cutOff = true);
 
         other.membership().remove(gateway);
+
+        settle(ANN);
+        new AttachedCommits(catalog, other.self().id()).removeEnded();
+        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
+    }
+
+    @Test
+    void theRecordsOfAGatewayThatHasBecomeAWorkerGo() {
+        writeAttached(() -> cutOff = true);
+        assertCannotSettle();
+
+        cluster.start(new Member(gateway, new Address("127.0.0.1", 1), "m", "r", false, true, 1, 1L << 30, Member.State.ACTIVE));
 
         settle(ANN);
         new AttachedCommits(catalog, other.self().id()).removeEnded();

@@ -1,0 +1,15 @@
+# A window's infinite range was wrong at an infinite key
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/windows.sql`
+
+**How it showed.** `count(*) OVER (ORDER BY d RANGE BETWEEN infinity() PRECEDING AND infinity() FOLLOWING)` was 0 for the key infinity. With other rows it failed with an internal error.
+
+**Cause.** The frame's bound is infinity minus infinity, which is NaN.
+
+**Fix.** `RangeFrames` puts the opposite infinity in its place. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** One more column for each edge of a range of doubles.

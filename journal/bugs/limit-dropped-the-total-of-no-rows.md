@@ -1,0 +1,15 @@
+# Under a LIMIT, a ROLLUP of no rows lost its total
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/groups.sql`
+
+**How it showed.** `SELECT a FROM nothing GROUP BY ROLLUP (a) LIMIT 5` gave no row, and one without the limit.
+
+**Cause.** Trino takes a grouping without aggregates for a `DISTINCT` when it moves a limit down.
+
+**Fix.** The limit stays above a grouping that has a total. Such groupings in `IN`, `EXISTS`, joins and set operations were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

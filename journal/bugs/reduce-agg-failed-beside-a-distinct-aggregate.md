@@ -1,0 +1,15 @@
+# reduce_agg failed beside a distinct aggregate
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/groups.sql`
+
+**How it showed.** `SELECT count(DISTINCT n), reduce_agg(n, 0, (a, b) -> a + b, (a, b) -> a + b)` failed with "Unexpected expression".
+
+**Cause.** A rule takes each argument of an aggregate for a column.
+
+**Fix.** It skips aggregates with lambdas. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

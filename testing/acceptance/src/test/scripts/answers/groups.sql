@@ -1,0 +1,49 @@
+-- A total has its row under a LIMIT too, even if there are no rows to group.
+CREATE TABLE nothing (a bigint);
+SELECT a, grouping(a) AS total FROM nothing GROUP BY ROLLUP (a) LIMIT 5;
+> a | total
+> NULL | 1
+SELECT count(*) AS n FROM (SELECT 1 FROM nothing GROUP BY GROUPING SETS ((), (), ()) LIMIT 2);
+> n
+> 2
+
+-- A condition tells one instant in two zones apart, in a row of sums and in a join below a sum.
+CREATE TABLE calls AS SELECT t, n FROM UNNEST(sequence(1, 4)),
+    (VALUES (TIMESTAMP '2026-01-01 10:00:00 Europe/London', BIGINT '1'), (TIMESTAMP '2026-01-01 19:00:00 Asia/Tokyo', 10)) x(t, n);
+> changed: 8
+SELECT sum(IF(hour(t) = 1, n)) AS night, sum(IF(hour(t) = 10, n)) AS morning, sum(IF(hour(t) = 12, n)) AS noon, sum(IF(hour(t) = 19, n)) AS evening
+FROM calls;
+> night | morning | noon | evening
+> NULL | 4 | NULL | 40
+CREATE TABLE shifts AS SELECT 'early' AS name, TIMESTAMP '2026-01-01 10:00:00 UTC' AS t, BIGINT '12' AS hours;
+> changed: 1
+SELECT name, sum(n) AS n FROM calls c JOIN shifts s ON c.t = s.t AND hour(c.t) + hours < 24 GROUP BY name;
+> name | n
+> early | 4
+
+-- A row of sums draws a random number for each row, and leaves out the rows that none of them takes.
+SELECT sum(IF(random() < p, n)) BETWEEN 1 AND 999 AS a, sum(IF(random() > p, n)) BETWEEN 1 AND 999 AS b,
+    sum(IF(random() <= p, n)) BETWEEN 1 AND 999 AS c, sum(IF(random() >= p, n)) BETWEEN 1 AND 999 AS d
+FROM UNNEST(repeat(0.5e0, 1000), repeat(BIGINT '1', 1000)) x(p, n);
+> a | b | c | d
+> true | true | true | true
+SELECT sum(IF(k = 1, n)) AS a, sum(IF(k = 2, n)) AS b, sum(IF(k = 3, n)) AS c, sum(IF(k = 4, n)) AS d
+FROM UNNEST(ARRAY[1, 9, 9], ARRAY[1, 9223372036854775807, 9223372036854775807]) x(k, n);
+> a | b | c | d
+> 1 | NULL | NULL | NULL
+
+-- An aggregate with lambdas can stand beside a distinct one.
+SELECT count(DISTINCT n) AS kinds, reduce_agg(n, 0, (a, b) -> a + b, (a, b) -> a + b) AS total FROM calls;
+> kinds | total
+> 2 | 44
+
+-- A limit around a limit with ties takes some of that one's rows.
+CREATE TABLE scores AS SELECT * FROM UNNEST(ARRAY[1, 2, 3, 9, 9, 4]) x(score);
+> changed: 6
+SELECT * FROM (SELECT score FROM scores ORDER BY score DESC FETCH FIRST 1 ROW WITH TIES) LIMIT 3;
+> score
+> 9
+> 9
+SELECT score + 1 AS more FROM (SELECT score FROM scores ORDER BY score DESC FETCH FIRST 2 ROWS WITH TIES) LIMIT 1;
+> more
+> 10
