@@ -205,7 +205,7 @@ final class WriteOutcomesTest {
     void theRecordsOfARemovedGatewayGo() {
         writeAttached(() -> cutOff = true);
 
-        other.membership().remove(gateway);
+        catalog.update(snapshot -> Transaction.on(snapshot).delete(Member.key(gateway)).build());
 
         settle(ANN);
         new AttachedCommits(catalog, other.self().id()).removeEnded();
