@@ -13,4 +13,4 @@ A subquery with `count(DISTINCT t)`, `GROUP BY t` or `ORDER BY ... LIMIT` went w
 
 **Fix.** Neither is done if the condition may tell [twins](../equal-values.md) of that column apart. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
-**Cost.** Other rules take over for `EXISTS` and for aggregates. A correlated subquery with `ORDER BY ... LIMIT` and such a condition is now refused as unsupported, also if the column has no twins.
+**Cost.** Other rules take over for `EXISTS`, for `count(DISTINCT ...)` and for an inner `LATERAL` that groups. A subquery with such a condition and `ORDER BY ... LIMIT`, or a scalar one that groups by that column, is now refused as unsupported, also if the column has no twins.

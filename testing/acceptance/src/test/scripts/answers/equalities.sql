@@ -50,11 +50,14 @@ SELECT count(*) AS split FROM (SELECT t, count(*) AS n FROM cities GROUP BY t) W
 > 0
 
 -- Nor is a subquery's condition on the outer row left with one of them for both.
-SELECT h, (SELECT count(DISTINCT t) FROM cities WHERE hour(t) = h) AS instants, (SELECT count(*) FROM cities WHERE hour(t) = h GROUP BY t) AS n
-FROM (VALUES 10, 19) x(h) ORDER BY h;
-> h | instants | n
-> 10 | 1 | 1
-> 19 | 1 | 1
+SELECT h, (SELECT count(DISTINCT t) FROM cities WHERE hour(t) = h) AS instants FROM (VALUES 10, 19) x(h) ORDER BY h;
+> h | instants
+> 10 | 1
+> 19 | 1
+SELECT h, n FROM (VALUES 10, 19) x(h), LATERAL (SELECT count(*) AS n FROM cities WHERE hour(t) = h GROUP BY t) ORDER BY h;
+> h | n
+> 10 | 1
+> 19 | 1
 SELECT count(*) AS n FROM cities l WHERE EXISTS (SELECT 1 FROM cities r WHERE r.t = l.t AND hour(r.t) = hour(l.t));
 > n
 > 2
