@@ -33,9 +33,10 @@ These runs followed, each on one node. Planning takes most of the time, and five
 | 2000000 | 36 | 3,378 | Wider | None. DuckDB failed inside on three more seeds |
 | 2100000 | 43 | 4,056 | Wider | [A dropped equality](bugs/equality-was-dropped-when-its-sides-became-the-same.md) |
 | 2200000 | 529 | 49,621 | Wider | None |
-| 2300000 | 405 | 37,980 | With those frames too, on a build with all the cures | Two, in which DuckDB is wrong |
+| 2300000 | 1,005 | 94,200 | With those frames too, on a build with the cures that those runs had led to | Three, none of them Weft's fault |
 
 With the seeds 2300179 and 2300275, DuckDB gives NULL for a constant beside an unused aggregate in a `LEFT JOIN LATERAL` that finds no rows. An aggregation without keys always has one row, so Weft's answer is right.
+With 2300988 the values are the same, but DuckDB gives a column of bigints as text.
 
 Random statements now find little, and aimed ones found more: reading the rules around each fault, and trying the ends of each type, found several more faults that no seed had met. The generator has no times of day and no zones, and cannot tell equal values apart, so look there first.
 A reading of the rules that the generator does not reach bore that out. Within an hour it found wrong answers in [limits with ties](bugs/limit-took-any-rows-of-a-limit-with-ties.md), [totals](bugs/limit-dropped-the-total-of-no-rows.md), [right joins with a `LATERAL`](bugs/right-join-repeated-the-rows-of-a-lateral.md),

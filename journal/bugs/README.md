@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 319, 303 are fixed and 16 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 330, 314 are fixed and 16 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -79,33 +79,44 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
 | WRONG | [IN missed equal values whose bits differ, and IN and ALL took NaN for a number](equal-values-in-lists.md) | D10 | fixed |
 | WRONG | [A join on timestamps with zones, or on doubles, lost rows and showed the other side's value](equal-values-stood-in-for-each-other.md) |  | fixed |
+| WRONG | [Equal values were merged before a join's or a subquery's condition could tell them apart](equal-values-were-merged-before-a-condition.md) |  | fixed |
 | WRONG | [A join's condition was dropped when another made its two sides the same](equality-was-dropped-when-its-sides-became-the-same.md) |  | fixed |
+| WRONG | [A field of a row whose TRY_CAST failed had a value](field-of-a-failed-cast-had-a-value.md) |  | fixed |
 | WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
+| WRONG | [A window's infinite range was wrong at an infinite key](infinite-range-missed-the-other-infinity.md) |  | fixed |
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
 | WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
 | WRONG | [In a LEFT JOIN LATERAL, an outer column that the subquery repeated kept its value for a row without a match](lateral-join-repeated-an-outer-column-without-a-match.md) |  | fixed |
 | WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
+| WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
+| WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
 | WRONG | [A constant NaN took the branch for NaN in a simple CASE](nan-took-its-own-branch-of-a-case.md) |  | fixed |
 | WRONG | [A window's range held the wrong rows near midnight, and beside a NaN](range-frame-missed-rows-near-midnight-or-nan.md) |  | fixed |
+| WRONG | [A right or full join with a LATERAL, an UNNEST or a JSON_TABLE repeated or lost rows](right-join-repeated-the-rows-of-a-lateral.md) |  | fixed |
+| WRONG | [Four or more sums of a CASE tested their conditions once for all equal values](row-of-sums-tested-its-conditions-once.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
+| WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
+| HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
+| PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
+| PROMISE | [unregister_table failed in the catalog of a service](unregistering-from-a-catalog-service-failed.md) |  | fixed |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
 

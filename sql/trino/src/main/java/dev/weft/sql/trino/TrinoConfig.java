@@ -102,7 +102,8 @@ final class TrinoConfig {
     }
 
     private void planning(boolean computes) {
-        // This rule tests the condition of sum(CASE ...) once for all equal values, and also sums the rows that fail it.
+        // This rule tests the condition of sum(CASE ...) once for all equal values, and also sums the rows that fail
+        // it.
         set("optimizer.pre-aggregate-case-aggregations.enabled", false);
         set("node-scheduler.include-coordinator", computes);
         // InternalSessions gives clients a lower limit.

@@ -812,7 +812,8 @@ final class OtherPeoplesFilesTest {
     @Test
     void twoDistinctCountsKeepTheGroupOfNull() throws IOException {
         try (var lake = Warehouse.attach("counted", "iceberg", "disk")) {
-            lake.execute("CREATE TABLE t AS SELECT nullif(i % 3, 0) k, i a, i % 100 b FROM UNNEST(sequence(1, 3000)) x(i)");
+            lake.execute(
+                    "CREATE TABLE t AS SELECT nullif(i % 3, 0) k, i a, i % 100 b FROM UNNEST(sequence(1, 3000)) x(i)");
 
             assertThat(lake.session().rows("SELECT count(DISTINCT a), count(DISTINCT b) FROM t GROUP BY k"))
                     .hasSize(3)

@@ -166,7 +166,8 @@ public final class EqualityMends {
      */
     static Optional<?> unlessTwinsMerge(Optional<?> decorrelated) {
         return decorrelated.filter(subquery -> {
-            Set<Symbol> keys = PrivateField.<Set<Symbol>>of(subquery.getClass(), "symbolsToPropagate").get(subquery);
+            Set<Symbol> keys = PrivateField.<Set<Symbol>>of(subquery.getClass(), "symbolsToPropagate")
+                    .get(subquery);
             return PrivateField.<List<Expression>>of(subquery.getClass(), "correlatedPredicates").get(subquery).stream()
                     .noneMatch(condition -> tellsTwinsApart(condition, keys));
         });

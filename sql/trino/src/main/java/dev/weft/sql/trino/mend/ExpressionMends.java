@@ -195,13 +195,19 @@ public final class ExpressionMends {
     /** A field of a row's {@code TRY_CAST} would be cast alone, and so not be NULL when another field cannot be cast. */
     @Mend("sql/planner/iterative/rule/UnwrapRowSubscript$Rewriter.rewriteSubscript")
     public static Expression keepTriedRow(
-            MethodHandle original, Object rewriter, FieldReference field, Void context, ExpressionTreeRewriter<Void> tree)
+            MethodHandle original,
+            Object rewriter,
+            FieldReference field,
+            Void context,
+            ExpressionTreeRewriter<Void> tree)
             throws Throwable {
         boolean tries = IrUtils.preOrder(field.base())
                 .anyMatch(part -> part instanceof Call call
                         && call.type() instanceof RowType
                         && call.function().name().functionName().equals(TryCastFunction.TRY_CAST_FUNCTION_NAME));
-        return tries ? tree.defaultRewrite(field, context) : (Expression) original.invoke(rewriter, field, context, tree);
+        return tries
+                ? tree.defaultRewrite(field, context)
+                : (Expression) original.invoke(rewriter, field, context, tree);
     }
 
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */

@@ -65,7 +65,8 @@ public final class PlanMends {
         Set<Symbol> tested = SymbolsExtractor.extractUnique(join.getFilter().orElse(Booleans.TRUE));
         return pushed.filter(node -> {
             List<Symbol> keys = ((AggregationNode) node).getGroupingKeys();
-            return !keys.isEmpty() && keys.stream().noneMatch(key -> Equality.hasTwins(key.type()) && tested.contains(key));
+            return !keys.isEmpty()
+                    && keys.stream().noneMatch(key -> Equality.hasTwins(key.type()) && tested.contains(key));
         });
     }
 
@@ -171,7 +172,8 @@ public final class PlanMends {
         if (!keepsRightRows || !(join.getCriteria().orElse(null) instanceof JoinOn)) {
             return original.invoke(planner, join, context);
         }
-        Analysis analysis = PrivateField.<Analysis>of(planner.getClass(), "analysis").get(planner);
+        Analysis analysis =
+                PrivateField.<Analysis>of(planner.getClass(), "analysis").get(planner);
         takeOutOfLeftSidesScope(join.getRight(), analysis.getScope(join), analysis);
         AstVisitor<?, ?> relations = (AstVisitor<?, ?>) planner;
         return PrivateMethod.call(
@@ -194,7 +196,12 @@ public final class PlanMends {
         if (named instanceof Lateral || named instanceof Unnest || named instanceof JsonTable) {
             for (Relation relation : aliased) {
                 Scope own = analysis.getScope(relation);
-                analysis.setScope(relation, Scope.builder().like(ofJoin).withRelationType(own.getRelationId(), own.getRelationType()).build());
+                analysis.setScope(
+                        relation,
+                        Scope.builder()
+                                .like(ofJoin)
+                                .withRelationType(own.getRelationId(), own.getRelationType())
+                                .build());
             }
         }
     }
@@ -204,18 +211,20 @@ public final class PlanMends {
     public static PlanNode limitAboveTotals(
             MethodHandle original, Object pusher, AggregationNode aggregation, RewriteContext<?> limit)
             throws Throwable {
-        return (PlanNode) (aggregation.hasEmptyGroupingSet()
-                ? PrivateMethod.call(pusher, "visitPlan", aggregation, limit)
-                : original.invoke(pusher, aggregation, limit));
+        return (PlanNode)
+                (aggregation.hasEmptyGroupingSet()
+                        ? PrivateMethod.call(pusher, "visitPlan", aggregation, limit)
+                        : original.invoke(pusher, aggregation, limit));
     }
 
     /** A limit with ties sorts its rows itself, so another limit must neither take its place nor move below it. */
     @Mend("sql/planner/optimizations/LimitPushDown$Rewriter.visitLimit")
-    public static PlanNode limitAboveTies(MethodHandle original, Object pusher, LimitNode inner, RewriteContext<?> outer)
-            throws Throwable {
-        return (PlanNode) (inner.isWithTies()
-                ? PrivateMethod.call(pusher, "visitPlan", inner, outer)
-                : original.invoke(pusher, inner, outer));
+    public static PlanNode limitAboveTies(
+            MethodHandle original, Object pusher, LimitNode inner, RewriteContext<?> outer) throws Throwable {
+        return (PlanNode)
+                (inner.isWithTies()
+                        ? PrivateMethod.call(pusher, "visitPlan", inner, outer)
+                        : original.invoke(pusher, inner, outer));
     }
 
     @Mend("sql/planner/iterative/rule/MergeLimits.apply")
@@ -228,7 +237,8 @@ public final class PlanMends {
     }
 
     /** The distinct aggregates would be computed apart and joined by their keys, which loses a key that is NULL or NaN. */
-    @Mend("sql/planner/iterative/rule/MultipleDistinctAggregationsToSubqueries.isAggregationCandidateForSplittingToSubqueries")
+    @Mend(
+            "sql/planner/iterative/rule/MultipleDistinctAggregationsToSubqueries.isAggregationCandidateForSplittingToSubqueries")
     public static boolean canComputeApart(MethodHandle original, AggregationNode aggregation) throws Throwable {
         return aggregation.getGroupingKeys().isEmpty() && (boolean) original.invoke(aggregation);
     }

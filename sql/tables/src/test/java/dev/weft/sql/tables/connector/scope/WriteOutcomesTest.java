@@ -205,7 +205,8 @@ final class WriteOutcomesTest {
     void theRecordsOfARemovedGatewayGo() {
         writeAttached(() -> cutOff = true);
 
-        catalog.update(snapshot -> Transaction.on(snapshot).delete(Member.key(gateway)).build());
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).delete(Member.key(gateway)).build());
 
         settle(ANN);
         new AttachedCommits(catalog, other.self().id()).removeEnded();
@@ -217,7 +218,8 @@ final class WriteOutcomesTest {
         writeAttached(() -> cutOff = true);
         assertCannotSettle();
 
-        cluster.start(new Member(gateway, new Address("127.0.0.1", 1), "m", "r", false, true, 1, 1L << 30, Member.State.ACTIVE));
+        cluster.start(new Member(
+                gateway, new Address("127.0.0.1", 1), "m", "r", false, true, 1, 1L << 30, Member.State.ACTIVE));
 
         settle(ANN);
         new AttachedCommits(catalog, other.self().id()).removeEnded();
