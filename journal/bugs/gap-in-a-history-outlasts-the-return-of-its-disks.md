@@ -20,3 +20,5 @@ Recording the segments in each version's catalog entry would have been exact, bu
 
 **Cost.** While the manifest is lost, `weft status` counts it, as it does any lost stretch of a history, now until the model is dropped. For that long, older manifests and about one in twenty of the older small files are not collected ("older" moves up to the model's kept versions with each new leader), a drain of a node that shares the file waits,
 and new files [avoid depending on nodes that replaced a disk](writes-on-nodes-without-their-disks-were-lost.md). A manifest with an excerpt has a layout of its own, and its JSON in a backup gains the field `excerpts`. All other manifests are as they were.
+
+**Second look.** The collector was read with an excerpt that is unread, nested, also wanted whole, merged and moved by a drain, and no way to delete a live file was found. Backups had [a new bug](lost-version-that-filled-a-gap-failed-backups.md), which is fixed.

@@ -98,11 +98,12 @@ public final class BackupCommand implements Callable<Integer> {
 
     /**
      * Leaves a lost version out of the backup, unless the earlier backup has it. That is then its last copy, and it
-     * stays.
+     * stays. Having its manifest is not enough, since one that only fills a gap in a history comes without the weights.
      */
     private static BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<Index> earlier) {
-        if (earlier.filter(index -> index.checksums().keySet().containsAll(listing.rootsOf(lost.key())))
-                .isPresent()) {
+        List<FileRef> roots =
+                listing.rootsOf(lost.key()).stream().map(FileRef::parse).toList();
+        if (earlier.filter(index -> index.listing().roots().containsAll(roots)).isPresent()) {
             return listing;
         }
         System.err.printf("The backup leaves out an old version of model '%s'. %s.%n", lost.model(), lost.loss());

@@ -234,6 +234,46 @@ final class LostDisksTest {
         }
     }
 
+    /** The manifest is back, and fills the gap, while its version is still kept and has no weights. */
+    @Test
+    void aLostVersionThatFillsAGapFailsNoLaterBackup(@TempDir Path backup) throws IOException {
+        try (LocalCluster pair = LocalCluster.of(2).threads(1).start()) {
+            List<Path> before;
+            try (Sql client = pair.connect()) {
+                client.execute(
+                        "CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 9) AS SELECT n * 0.1e0 x, n % 2 odd FROM UNNEST(sequence(1, 100)) t(n)");
+                client.execute("TRAIN MODEL m TO VERSION 5 WITH (commit_every = 5)");
+                before = copiesIn(pair);
+                client.execute("TRAIN MODEL m TO VERSION 10 WITH (commit_every = 5)");
+            }
+            pair.killAll();
+            Map<Path, byte[]> manifests = new HashMap<>();
+            for (Path copy : copiesIn(pair)) {
+                if (!before.contains(copy)) {
+                    if (copy.getFileName().toString().startsWith("m-")) {
+                        manifests.put(copy, Files.readAllBytes(copy));
+                    }
+                    Files.delete(copy);
+                }
+            }
+            pair.startAll();
+            pair.awaitHealthy();
+
+            try (Sql client = pair.connect()) {
+                Await.until(
+                        "weft status counts the lost manifest",
+                        () -> pair.weft("status").out().contains("Lost files: "));
+                client.execute("ALTER MODEL m RESTORE VERSION 5");
+                putBack(manifests);
+                assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(10);
+            }
+            for (int night = 0; night < 2; night++) {
+                assertThat(pair.weft("backup", backup.toString()).orThrow().err())
+                        .contains("leaves out an old version of model 'm'. Version 10");
+            }
+        }
+    }
+
     /** A checkpoint that is not the latest never gets a third copy, so its files stay as they are. */
     @Test
     void aLostOldVersionFailsNoBackupAndStaysInOneThatHasIt(@TempDir Path earlier, @TempDir Path fresh)
