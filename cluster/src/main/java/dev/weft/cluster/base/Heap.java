@@ -101,17 +101,12 @@ public final class Heap {
      * Runs a full collection, and returns to the system all of the heap but twice the live data. Doing so after every
      * full collection would cost speed.
      */
-    public static synchronized void shrink() {
+    public static void shrink() {
         var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         String usual = options.getVMOption(FREE_PERCENT_MAX).getValue();
         options.setVMOption(FREE_PERCENT_MAX, "50");
         System.gc();
         options.setVMOption(FREE_PERCENT_MAX, usual);
-    }
-
-    /** What the serial collector's old objects take, garbage included. It is absent under another collector. */
-    public static Optional<Long> oldBytes() {
-        return TENURED.map(pool -> pool.getUsage().getUsed());
     }
 
     /** What all objects take, with the garbage since the last collection. */

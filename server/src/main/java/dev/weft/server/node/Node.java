@@ -95,7 +95,6 @@ final class Node implements AutoCloseable {
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
-        own(GarbageReturn.start());
         if (cluster.self().gateway()) {
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }

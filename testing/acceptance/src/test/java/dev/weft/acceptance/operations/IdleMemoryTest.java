@@ -1,8 +1,11 @@
 package dev.weft.acceptance.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class IdleMemoryTest {
@@ -14,6 +17,26 @@ final class IdleMemoryTest {
             long withText = cluster.node(0).residentBytes();
 
             Await.until("300 MB are given back", () -> cluster.node(0).residentBytes() < withText - (200 << 20));
+        }
+    }
+
+    /** Shows in seconds the largest part of what grows in the long night. */
+    @Test
+    @KnownBug(value = "resident-memory-creeps-through-a-night", failsWith = "megabytes gained")
+    void theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds() {
+        try (LocalCluster cluster = LocalCluster.of(1).threads(1).memory("3G").start();
+                Sql sql = cluster.connect()) {
+            sql.run("SET SESSION query_max_memory_per_node = '100MB'");
+            String statement = "SELECT count(DISTINCT sequential_number) FROM TABLE(sequence(1, %d))";
+            sql.value(statement.formatted(1000));
+            long before = cluster.node(0).residentBytes();
+            long peak = before;
+            for (int i = 0; i < 15; i++) {
+                sql.value(statement.formatted(2_000_000));
+                peak = Math.max(peak, cluster.node(0).residentBytes());
+            }
+
+            assertThat((peak - before) >> 20).as("megabytes gained").isLessThan(300);
         }
     }
 }
