@@ -1,60 +1,60 @@
 # What checks the other promises
 
 The outside checker judges 67 of [the 120 promises](promises.md) from what its clients saw. These are the other 53, each with what covers it instead. Rules and faults are those of `weft faults`;
-the rest is in the suite. A promise that an [open bug](../README.md#known-issues) breaks is covered only apart from that bug.
+the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../README.md#known-issues) breaks is covered only apart from that bug.
 
 | | Covered by | Not covered |
 |---|---|---|
-| P10 | `TrainingPromisesTest.aModelHalfAsLargeAgainAsANodesMemory`; the rule `ONE_VERSION_TO_A_READ` | The six billion parameters were [run once](../docs/real-machines.md), before the fixes |
-| P11 | `CuttersTest`, `UnusualProgramsTest.aHundredThousandOperatorsInFramesThatNeverRepeat` | |
+| P10 | `TrainingPromisesTest.aModelHalfAsLargeAgainAsANodesMemory`; the rule `ONE_VERSION_TO_A_READ` | The test's model is only 1.5 times a node's memory, and is read after it has trained. The six billion parameters were [run once](../docs/real-machines.md), before the fixes |
+| P11 | `CuttersTest`, `UnusualProgramsTest.aHundredThousandOperatorsInFramesThatNeverRepeat` | The matrices are 3 by 3, so that the cuts carry little is shown only by counts in `CuttersTest` |
 | P12 | `PlannerTest.theFullJobMovesLittleAndEvenly` | The plan's bytes are counted, and not a network's |
 | P30 | The scripts `tables/assignments.sql` and `answers/casts.sql` | |
-| P31 | The script `tables/types.sql`, `RoundTripTest` | |
-| P39 | The script `answers/views.sql` | |
+| P31 | The script `tables/types.sql`; `RoundTripTest`, through unloaded files | |
+| P39 | The scripts `tables/assignments.sql` and, for the fields of rows, `answers/views.sql` | |
 | P50 | `FeedFaultsTest.aModelTooLargeToCacheIsScoredByItsHoldersWithTheSameBitsEvenWhenOneIsDead` | |
 | P52 | `ExchangeTest`, against ONNX Runtime | No file near 2 GB |
-| P53 | `SameBitsTest`, the script `matrices.sql` | Only x86 processors |
-| P59 | `JobEndingTest`, `ModelStatementsTest.aTimedRunEndsByItself`, `StuckWorkTest.anIntervalEndsAJobWhoseScanNeverEndsAndCancelsTheScan` | |
-| P61 | `JobStateMachineTest.afterAnyFaultsEachMultipleAndTheEndAreCommittedOnce` | |
+| P53 | `SameBitsTest` pins the kernels' bits; `MatrixFunctionsTest` and the script `matrices.sql` check small values | No test compares the bits of a function in a query with those in training. Only x86 processors |
+| P59 | `JobEndingTest`, on a simulated clock; `ModelStatementsTest.aTimedRunEndsByItself`, `StuckWorkTest.anIntervalEndsAJobWhoseScanNeverEndsAndCancelsTheScan` | On real processes the tests see that the job ends, and not when |
+| P61 | `JobStateMachineTest.afterAnyFaultsEachMultipleAndTheEndAreCommittedOnce` | The nodes are simulated |
 | P62 | The scripts `models/refusals.sql` and `models/own-programs.sql` | |
-| P63 | `SamplingTest.aRunSeesOneSnapshotAndTheNextRunSeesAppends`, and the long night | |
+| P63 | `SamplingTest.aRunSeesOneSnapshotAndTheNextRunSeesAppends`; the rule `SAME_BITS`, while rows are appended to the source | Only appends, and no `DELETE` or `UPDATE` |
 | P65 | The script `feed/repeatable-sources.sql`, `EqualValuesTest` | |
 | P66 | The script `feed/encoding.sql`, `SourceSettingsTest` | |
 | P67 | `HoldoutTest`, the script `feed/repeated-rows.sql` | |
 | P68 | The rule `STOPS_ALIKE`; `UnattendedTest.earlyStoppingStopsAtTheSameBitsWhenTheLeaderIsKilled` | |
-| P69 | The rule `FIRES_ONCE`; `CronTimetableTest`, `StuckWorkTest` | |
-| P70 | `PyTorchTest`, `GradientTest` | |
+| P69 | The rule `FIRES_ONCE`; `UnattendedTest.aScheduleFiresOnceThoughItsLeaderSleepsThroughIt`, `CronTimetableTest`, `StuckWorkTest` | The rule misses a skip between two of its looks |
+| P70 | `PyTorchTest`, `GradientTest` | PyTorch's values are recorded ones, for twenty steps of a small network |
 | P71 | `ExamplesTest`, `MistakesTest`, `ModelStatementsTest.thePrintedDefinitionAndTheLogicalPlanTrainToTheSameBits` | |
 | P73 | `LostDisksTest`, `TrainingPromisesTest.aVersionThatIsLostForGoodIsAnErrorThatNamesIt` | |
 | P74 | The rule `STALLS_EXPLAINED`; `TrainingPromisesTest.aMinorityCommitsNothingAndSaysWhy` | |
 | P75 | `SmallNodesTest`, `ShortOfMemoryTest`, `ModelStatementsTest.onlyTrainRefusesAModelForItsSize` | |
 | P76 | `LaggardTest`, `TroubledNodesTest`, `JobStateMachineTest.aNodeWithABadDiskIsLeftOutForAsLongAsThatLasts` | |
-| P80 | The rule `PUBLISHED_HOLDS`; `WeekOfNightsTest`, `JobFinisherTest` | |
+| P80 | The rule `PUBLISHED_HOLDS`, with `--releases`; `WeekOfNightsTest`, `TrainingSimulationTest`. `JobFinisherTest` has only results that were lost or could not be judged | |
 | P85 | `ThirdCopyPolicyTest`, `LostDisksTest.taggedVersionsAndTheEndsOfJobsGetTheThirdCopyToo` | |
-| P89 | `StoreSimulationTest`, `StoreNodeTest`, `LostDisksTest.aPartOfTheHistoryThatWasMislaidIsBackWithItsCopies` | `weft faults` mislays no disk |
+| P89 | The fault `mislaid-disk`; `StoreSimulationTest`, `StoreNodeTest`, `RunningClusterTest.refusesACloneOfARunningNodeButNotItsMove` | Several disks are mislaid at once only within one process |
 | P91 | The faults `full-disk` and `failing-disk`; `GatewayDiskTest`, `TroubledNodesTest` | |
 | P92 | The fault `drain`; `DurabilityTest.aNewNodeTakesOverFromOneThatDrains`, `StoreSimulationTest` | |
 | P96 | The faults `recover` and `recover-behind`; `RecoveryTest`, `CatalogRecoveryTest` | |
 | P97 | `StartingTest`, `RunningClusterTest`, `IdentityTest` | |
-| P98 | The fault `clock-jump` | It is not in the suite |
-| P100 | `FailureDetectorTest` | On a simulated clock |
-| P101 | `TroubledNodesTest`, `OperatorTest`, `UnattendedTest.aGatewayWithoutAMajorityIsAliveButNotReady` | |
-| P102 | `LoadTest`, `UploadsFuzzTest` | |
+| P98 | The fault `clock-jump`; `TrainingSimulationTest`, whose clocks jump by up to a minute | No test in the suite moves a real process's clock |
+| P100 | `FailureDetectorTest` | It counts ticks, and shows only that silence is noticed after more than 4 s and within 14 s. Neither the 1 s nor the 4.5 s is timed on real processes |
+| P101 | `TroubledNodesTest`, `OperatorTest`, `UnattendedTest.aGatewayWithoutAMajorityIsAliveButNotReady` | Only a few of the metrics are compared with the truth |
+| P102 | `LoadTest`, `UploadsFuzzTest` | No node fails during these loads; `weft faults --chores` does that, with small CSV files |
 | P103 | `UnloadTest`, `RoundTripTest` | |
-| P104 | `BackupTest`, `BackupFolderTest`, and the backups that `weft faults` takes | |
-| P105 | `BackupTest`, `RestoreRulesTest`, `RightsTest.aRestoreLeavesEveryoneTheRightsThatTheyHad` | |
-| P106 | `AttachedCatalogsTest`, `OtherPeoplesFilesTest` | No Hive metastore, and no Glue |
+| P104 | `BackupTest`, `BackupFolderTest`, `SilentGatewayTest.aBackupFails`, and `weft faults --backups` | The moments of two tables are compared only without faults |
+| P105 | `BackupTest`, `RestoreRulesTest`, `RightsTest.aRestoreLeavesEveryoneTheRightsThatTheyHad` | In the suite, a restore breaks off only in `RestoreRulesTest`, which has no cluster; `weft faults --break-restores` kills nodes |
+| P106 | `AttachedCatalogsTest`, `OtherPeoplesFilesTest`; for `read_only` and `DROP CATALOG`, `GuardedClusterTest.anAttachedCatalogIsOpenedByGrants` | No Hive metastore, and no Glue |
 | P107 | `SilentGatewayTest` | That the gateway frees what was held was [seen by hand](silent-gateways.md#what-was-seen) |
-| P108 | The script `generators.sql` | |
-| P109 | `GuardedClusterTest`, `NodeOptionsTest`, `EncryptedLinkTest` | |
+| P108 | The script `generators.sql` | It pins some rows and counts, on one cluster |
+| P109 | `GuardedClusterTest`, `NodeOptionsTest`, `EncryptedLinkTest` | No test offers an older version of TLS |
 | P110 | The rule `GRANTS_HOLD`, with `--guarded`; `GuardedClusterTest`, `RightsTest` | |
 | P111 | `GuardedClusterTest.notEvenAnAdministratorReachesANodesFiles`, `OtherPeoplesFilesTest.noLinkLeadsOutOfACatalog`, `RightsTest` | |
 | P112 | `HiddenRowsTest`, `GuardedClusterTest` | Timing is not hidden |
-| P113 | `GuardedClusterTest.passwordsAreNowhereInTheClear`, `RightsTest.noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten` | |
+| P113 | `GuardedClusterTest.passwordsAreNowhereInTheClear`, `RightsTest.noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten`, `AttachedCatalogsTest.credentialsAreNowhereToBeSeen` | None of them makes a backup and searches it |
 | P114 | `TrustingClusterTest`, `AuditLimitsTest`, `TroubledNodesTest.theAuditLogOutlivesItsGatewaysProcessAndDisk` | |
-| P115 | `TrustingClusterTest` | |
+| P115 | `TrustingClusterTest.aRequestForAForeignNameIsRefused` | It sends foreign `Host` headers, and uses no browser |
 | P116 | `SharingTest`, `FairQueueTest` | |
-| P117 | `SharingTest.anEndlessQueryGetsOnlyItsQuotaWhileTheNodesTrain`, `HostileClientsTest` | |
-| P118 | `HostileClientsTest.aKilledQueryStopsUsingProcessors` | |
+| P117 | `SharingTest.anEndlessQueryGetsOnlyItsQuotaWhileTheNodesTrain` | `HostileClientsTest` sees only that other kinds of endless work get paused, and not for how long |
+| P118 | `HostileClientsTest.aKilledQueryStopsUsingProcessors` | It allows 30 s, and not 2. It kills the statement, and does not cancel it |
 | P119 | The fault `hostile-clients`; `ExtremeArgumentsTest`, `FullHeapTest`, `HungryQueriesTest` | |
 | P120 | `ClientsTest`: the command line, JDBC and npm | Not Python's client |
