@@ -144,9 +144,10 @@ public final class Checkpoint {
     }
 
     /**
-     * Whether a call must run to its end. A class whose initializer fails is lost for good, and what is being closed has memory or files to give back.
+     * Whether a call must run to its end. A class whose initializer fails is lost for good, and what is being closed or destroyed has memory or files to give back, or accounts to settle.
      */
     private static boolean mustFinish(StackFrame frame) {
-        return frame.getMethodName().equals("<clinit>") || frame.getMethodName().startsWith("close");
+        String method = frame.getMethodName();
+        return method.equals("<clinit>") || method.startsWith("close") || method.startsWith("destroy");
     }
 }

@@ -19,6 +19,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The agent's changes to classes, without starting a node. {@code HostileClientsTest} cancels real queries. */
 final class CheckpointAgentTest {
@@ -76,6 +78,16 @@ final class CheckpointAgentTest {
         runInterrupted(makingAnArray(8192));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"close", "destroyIfNecessary"})
+    void aLoopThatWindsSomethingUpRunsToItsEnd(String method) throws ReflectiveOperationException {
+        runInterrupted(method, code -> {
+            code.bipush(10).istore(0);
+            Label start = code.newBoundLabel();
+            code.iinc(0, -1).iload(0).ifgt(start).return_();
+        });
+    }
+
     private static Consumer<CodeBuilder> makingAnArray(int length) {
         return code -> code.loadConstant(length).newarray(TypeKind.BYTE).pop().return_();
     }
@@ -90,14 +102,18 @@ final class CheckpointAgentTest {
         };
     }
 
-    /** Makes a class with such a method, and runs it on an interrupted thread. */
     private static void runInterrupted(Consumer<CodeBuilder> body) throws ReflectiveOperationException {
+        runInterrupted("run", body);
+    }
+
+    /** Makes a class with such a method, and runs it on an interrupted thread. */
+    private static void runInterrupted(String method, Consumer<CodeBuilder> body) throws ReflectiveOperationException {
         byte[] plain = ClassFile.of()
                 .build(
                         ClassDesc.of(GENERATED),
                         type -> type.withFlags(ClassFile.ACC_PUBLIC)
                                 .withMethodBody(
-                                        "run",
+                                        method,
                                         ConstantDescs.MTD_void,
                                         ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
                                         body));
@@ -109,7 +125,7 @@ final class CheckpointAgentTest {
         }.define();
         Thread.currentThread().interrupt();
         try {
-            loaded.getMethod("run").invoke(null);
+            loaded.getMethod(method).invoke(null);
         } finally {
             Thread.interrupted();
         }
