@@ -48,3 +48,44 @@ C9, G20, H1, H3, I1, J1 and J3 depend on timing, so their passing proves little.
 
 The suite failed twice on the way, apart from mistakes in new tests. Two planted bugs no longer fitted the code around them. And at a load of 200, the nodes of `GuardedClusterTest` were
 still starting after the three minutes that it allows; its limit is unchanged.
+
+## After the second batch of fixes
+
+All runs were on f50afb0, and each seed was new and ran once. Each run had five cores to itself, for its nodes and its clients, while the machine's other cores were overloaded (a load average of 57 to 272 in all).
+Nodes had 1536 MB, except in seed 81516, where they had 2 GB.
+
+| Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read, after a fault on one node |
+|---|--:|---|--:|---|---|
+| The outside checker, 5 nodes, 360 s, kinds C | 81501 | 10: an empty disk, an old disk, a pause of 74 s, the leader killed, a kill and a pause at a commit, 3 spells of resets, a cut link | 6,933, of which 4,394 confirmed | 27 rules held, and that on minorities had nothing to judge | 5.9 s, 4.3 s |
+| The outside checker, 5 nodes, 480 s | 81502 | 25: an old disk, a pause of 74 s, all nodes killed, a kill, 2 pauses, a split, a node cut off, 4 deaf spells, a closed port, a slow disk, 3 spells of resets, 8 cut links | 9,618, of which 5,727 confirmed | All 28 held | 7.8 s, 2.3 s |
+| `weft faults --nodes 5 --seconds 400 --iterations 200 --storms 0`, kinds D | 81513 | 23: cut-node 6, pause 5, kill-leader 4, kill-worker 3, pause-leader 3, kill-gateway, cut-leader | 6,723, of which 877 failed | All 22 kept | 10.4 s after a kill and 10.8 s after a pause or cut, 6.0 s |
+| `weft faults --nodes 5 --seconds 380 --iterations 100 --releases --storms 0.2`, kinds E | 81511 | 21: failed-writes 4, full-disk-leader 4, power-loss 4, full-disk 3, clock-jump 3, failed-syncs, flipped-files, flipped-catalog | 8,651, of which 876 failed | All 22 kept | 7.4 s, 5.1 s |
+| `weft faults --nodes 5 --seconds 420 --iterations 100 --releases --chores --storms 0.2`, kinds F | 81514 | 10: recover 3, recover-behind 2, drain 2, power-loss 2, old-disk | 6,060, of which 2,236 failed | All 22 kept | 9.1 s, 9.7 s |
+| `weft faults --nodes 5 --seconds 270 --iterations 100 --releases --storms 0`, kinds G | 81515 | 6: power-loss-all 3, flipped-catalog 2, failed-syncs-all | 3,430, of which 1,244 failed | All 22 kept | 3.7 s, 4.3 s |
+| `weft faults --nodes 5 --seconds 300 --iterations 100 --guarded --storms 0 --kinds hostile-clients,kill-leader,cut-gateway-long` | 81512 | 3: kill-leader 2, hostile-clients | 5,079, of which 1,266 failed | All 22 kept | 9.8 s, **14.6 s** |
+| `weft faults --nodes 4 --seconds 380 --iterations 100 --guarded --storms 0 --kinds hostile-clients` | 81516 | 5: hostile-clients 5 | 8,012, of which 999 failed | All 22 kept | **39.8 s**, 6.8 s |
+
+The kinds were, for C: `empty_disk,old_disk,pause_long,kill_all,kill_at_commit,pause_at_commit,kill_leader`. For D: `kill-worker,kill-gateway,kill-leader,pause,pause-leader,cut-node,cut-leader`.
+For E: `failed-writes,failed-writes-all,failed-syncs,failed-syncs-all,full-disk,full-disk-leader,flipped-files,flipped-catalog,power-loss,power-loss-all,clock-jump`.
+For F: `old-disk,wiped-disk,drain,recover,recover-behind,mislaid-disk,power-loss`. For G: `failed-writes-all,failed-syncs-all,power-loss-all,full-disk-election,flipped-catalog`.
+
+**What was not drawn.** `failed-writes-all`, `full-disk-election`, `wiped-disk`, `mislaid-disk` and `cut-gateway-long` were allowed, but never came up. No run had `--backups`, and the pauses and cuts of seed 81513 lasted at most 12 s.
+A restarted gateway still took 25 to 60 s to serve on these cores, which bounds the number of faults. Several of the strangers' statements were sent only in part, or were turned away by a full queue before they could do harm.
+
+**The targets for speed were met after every timed kill, pause, cut and bad disk of one node.** The outside checker timed 7 of its faults. After recoveries, storms and the loss of all power, a commit took up to 50 s and a read up to 69 s, which includes the wait at gateways that were starting.
+Two attacks missed a target:
+
+| Seed | Wait | Cause |
+|---|---|---|
+| 81516 | 39.8 s without a commit | The attack was on the leading gateway, whose heap stayed nearly full, so that it spent 15 s of 50 collecting. Meanwhile a stranger's job (`BAGS_OF_KEYS`) trained on two of the four nodes, which have one thread each. The checker's job went on at about 4 s an iteration, commits every tenth, and was fast again as soon as the stranger's job had ended |
+| 81512 | 14.6 s without a read | The attack began 7 s after another gateway had begun to serve again. There one read took 28 s, and a full collection 1.8 s. Not traced beyond that |
+
+**Guarded runs.** The administrator's `CREATE USER` took 1 to 5 s, and once 20 s during an attack; it never failed. No leader changed during an attack. That was partly luck: in each run a follower stood still for a full collection of over 2 s, after which a leader steps down.
+During and after attacks, 239 statements of visitors ended only after two minutes of retries, and others waited nearly as long to be told that their password was wrong. The checker's visitors send a password that was taken away every 2 s, and on these cores a hash took about as long, so they seem to have filled
+[the line of sign-ins](../docs/security.md) themselves. Three times a stranger's statement with a right password got HTTP 503 from that line too. Neither was traced further.
+
+**The logs.** No gateway put the catalog in doubt, through three old disks (two of them a gateway's), five recoveries, three flipped catalogs and three losses of all power. No run put most gateways on old disks, so no doubt was due.
+The logs showed one small bug: [an ended query was stopped while it wound itself up](bugs/ended-query-was-stopped-while-it-wound-up.md). The clients' errors showed none.
+
+**`SETTLE WRITES`** was tried by a script on four nodes (seed 81517). Six users inserted through one gateway, which was paused 23 times for 1 to 4 s. Each gave up its statement, settled through another gateway, and looked there before the first was resumed.
+Of the 138 writes whose outcome was unknown, 23 were there and 115 were not, and none of those appeared later. All 626 confirmed writes were kept, and settling took at most 3.1 s.

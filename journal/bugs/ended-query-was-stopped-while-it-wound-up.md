@@ -6,7 +6,7 @@
 - **Reproduction:** none
 - **Test:** `CheckpointAgentTest.aLoopThatWindsSomethingUpRunsToItsEnd`
 
-**How it showed.** In two runs of `weft faults` (seeds 81511 and 81513), nodes logged `Error destroying driver` four times, each with a stack trace that began with "The query has ended". No client was seen to get a wrong answer or error from it.
+**How it showed.** In four of [eight runs with faults](../promise-checks.md#after-the-second-batch-of-fixes), nodes logged `Error destroying driver`, seven times in all. The stack traces that were read began with "The query has ended". No client was seen to get a wrong answer or error from it.
 
 **Cause.** The engine interrupts a driver whose task has ended, closes its operators, and then adds its statistics to the task's. A checkpoint never stops a method whose name begins with `close`, but the adding is done under `destroyIfNecessary`.
 It has loops, so while all loops had checkpoints it was stopped there. The memory had been given back by then, and only that driver's statistics were lost.
