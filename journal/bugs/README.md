@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 332, 315 are fixed and 17 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 333, 316 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -363,6 +363,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
+| PROMISE | [A query that had ended was stopped once more while it wound itself up, and the node logged an error](ended-query-was-stopped-while-it-wound-up.md) |  | fixed |
 | PROMISE | [The memory of a node with a far-off clock was not watched](far-off-clock-hid-a-nodes-memory.md) |  | fixed |
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |

@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,14 +80,20 @@ final class CheckpointAgentTest {
         runInterrupted(makingAnArray(8192));
     }
 
+    /** Each case has a new thread, since one that could not be stopped passes its next checkpoints unseen for a moment. */
     @ParameterizedTest
     @ValueSource(strings = {"close", "destroyIfNecessary"})
-    void aLoopThatWindsSomethingUpRunsToItsEnd(String method) throws ReflectiveOperationException {
-        runInterrupted(method, code -> {
-            code.bipush(10).istore(0);
-            Label start = code.newBoundLabel();
-            code.iinc(0, -1).iload(0).ifgt(start).return_();
+    void aLoopThatWindsSomethingUpRunsToItsEnd(String method) throws ExecutionException, InterruptedException {
+        FutureTask<Void> windingUp = new FutureTask<>(() -> {
+            runInterrupted(method, code -> {
+                code.bipush(10).istore(0);
+                Label start = code.newBoundLabel();
+                code.iinc(0, -1).iload(0).ifgt(start).return_();
+            });
+            return null;
         });
+        Thread.ofPlatform().start(windingUp);
+        windingUp.get();
     }
 
     private static Consumer<CodeBuilder> makingAnArray(int length) {
