@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,11 @@ final class FullHeapTest {
         for (String thousands : List.of("50", "49 + n")) {
             assertThatThrownBy(() -> sql.rows(length.formatted(thousands))).hasMessageContaining("memory limit");
         }
+    }
+
+    @AfterEach
+    void theSampleDataStillFits() {
+        assertThat(sql.longValue("SELECT count(*) FROM tpch.tiny.nation")).isEqualTo(25);
     }
 
     /** Each takes the place of the one that it is computed from, so the forty that end as numbers are never held together. */

@@ -50,7 +50,7 @@ final class SmallestNodes implements BeforeAllCallback, AfterEachCallback, After
             cluster.startAll();
         }
         assertThat(down).as("the nodes that went down").isEmpty();
-        assertThat(sql.longValue("SELECT count(*) FROM tpch.tiny.nation")).isEqualTo(25);
+        assertThat(sql.longValue("SELECT count(*) FROM TABLE(sequence(1, 25))")).isEqualTo(25);
     }
 
     @Override

@@ -106,7 +106,11 @@ final class OperatorTest {
             Command node =
                     Distribution.weft("node", "--dir=" + dir, "--memory=2G", "--gateways=127.0.0.1:" + ports.first());
             assertThat(node.exitCode()).isOne();
-            assertThat(node.err().lines().filter(line -> !line.startsWith("WARNING: Using incubator")))
+            // On busy cores the node may rightly say first that it has been starting for half a minute.
+            assertThat(node.err()
+                            .lines()
+                            .filter(line -> !line.startsWith("WARNING: Using incubator"))
+                            .filter(line -> !line.startsWith("weft: not serving yet")))
                     .singleElement()
                     .asString()
                     .contains(String.valueOf(ports.first()), "in use");

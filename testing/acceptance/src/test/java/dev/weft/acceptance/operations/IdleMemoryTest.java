@@ -20,6 +20,26 @@ final class IdleMemoryTest {
         }
     }
 
+    /** The heap takes 512 MB from the start, and 400 MB are meant for the JVM itself. */
+    @Test
+    @KnownBug(value = "sample-text-is-outside-the-nodes-memory", failsWith = "megabytes outside the heap")
+    void theSampleDatasTextKeepsToWhatTheNodeHasOutsideItsHeap() {
+        try (LocalCluster cluster = LocalCluster.of(1)
+                        .threads(1)
+                        .memory("1G")
+                        .javaOptions("-Xms512m -XX:+AlwaysPreTouch")
+                        .start();
+                Sql sql = cluster.connect()) {
+            long before = cluster.node(0).anonymousBytes();
+
+            sql.value("SELECT count(*) FROM tpch.tiny.nation");
+
+            assertThat((cluster.node(0).anonymousBytes() - before) >> 20)
+                    .as("megabytes outside the heap")
+                    .isLessThan(1024 - 512 - 400);
+        }
+    }
+
     /** Shows in seconds the largest part of what grows in the long night. */
     @Test
     @KnownBug(value = "resident-memory-creeps-through-a-night", failsWith = "megabytes gained")
