@@ -143,7 +143,7 @@ arrived within 0.6 s, and none had been skipped for the rate. That is what [the 
 
 We then read every test that had been added since ad0d0f4c, and repeated those with threads or processes on four very busy cores. That found two faults of the system, [a check that came too late](bugs/slow-check-put-off-the-next.md)
 and [a deadlock](bugs/replica-that-closed-itself-never-came-back.md), and these faults of tests.
-**Each change awaits a review** by someone who did not write it. No limit, workload or seed changed.
+Someone who wrote none of these changes read them, and found each old test wrong, the first new one **stricter** and the others **as strict**. No limit, workload or seed changed.
 
 | Test | What it hoped for | Now |
 |---|---|---|
@@ -152,6 +152,7 @@ and [a deadlock](bugs/replica-that-closed-itself-never-came-back.md), and these 
 | `GatewayDiskTest`, an image that hangs | That no gateway had applied the last change before its image. One that has rightly goes on answering. It failed once in about ten runs | One more change follows the first failed read. The reads that must then fail are as many |
 | `TestCluster` | That no other test took its ports while its nodes were stopped. It was not seen to fail | `TestPorts` claims them until the test ends |
 | `LostDisksTest`, a lost best version | That no third copy of that version was under way. It was not seen to fail | It first waits for the third copy of the latest |
+| `OperatorTest`, a taken port | That a node gets as far as its port within 30 s, after which it rightly prints a second line. It failed twice on busy cores | That line is allowed, but only if the start really took so long, as the reviewer demanded |
 
 Surefire used to hand the classes of one large part to five JVMs as they became free. So which classes shared a cluster, and in what order, changed from run to run, and a run that passed said little about the next.
 Each package is now a part, and runs its classes in the order of their names.
@@ -166,9 +167,10 @@ Somebody else then read those changes. `hostile-clients` is **stricter**: it sen
 
 The long night's new check of the disks (6590de52) replaced one that counted two copies for three and knew neither log, and so could never pass. It was **weaker than it needed to be, and is repaired**. It judged the catalog's whole folder by the rise of its peak,
 which can understate a leak by nearly half, and it added the audit log's unused allowance to the 0.5 MB. Now only the log's segments count by their peak, no node may hold over 7,000 entries in them, and the audit log may not exceed its allowance at all.
-The reading of the folders was tried on a night that was under way, but no night has been run with this check, and nobody but its author has read it.
+The reading of the folders was tried on a night that was under way, but no night has been run with this check.
 
-`HungryQueriesTest.soDoesOneThatOnlyTheNodeMeets` has another program, since the gateway now refuses the old one. It lies in wait beyond the iterations that the gateway tries, and the assertions are the same. **This awaits review.**
+A last reader, who ran nothing, found that check **looser in total** than the old one, for good reason: it allows the third copy, whole blocks and the audit log. Its 800 bytes for a statement are generous against the documented 300 for a line.
+The same reader found `RowSinkTest` and the last change to `WriteOutcomesTest` **as strict**, and so is `SmallestNodes` without its query of `tpch`, compared with the tests that it replaced. That query had shown [a bug](bugs/sample-text-is-outside-the-nodes-memory.md), which has a test of its own.
 
 ## A profile that went missing
 

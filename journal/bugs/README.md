@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 333, 316 are fixed and 17 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 336, 317 are fixed and 19 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -208,8 +208,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
+| LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
 | LOSS | [Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | fixed |
+| LOSS | [Through a catalog service, a drop deletes the data of another table in the same folder, if that one keeps its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | **open** |
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
 | LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
 | LOSS | [Through a catalog service, expire_snapshots deleted files outside the table's folder](expired-snapshots-took-other-tables-files.md) |  | fixed |
@@ -373,6 +375,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [A small node's resident memory creeps up for hours under a steady load](resident-memory-creeps-through-a-night.md) |  | **open** |
+| PROMISE | [The text behind the catalog `tpch` takes 300 MB that no budget counts](sample-text-is-outside-the-nodes-memory.md) |  | **open** |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
 | PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |

@@ -14,4 +14,4 @@
 
 **Cost.** Each change asks the service for the table once more. A dropped copy leaves its files.
 
-**Second look.** By reading, a table that was renamed, was given a new location, or has `write.metadata.path` is not taken for a copy. A copy that lies inside its original's own folder is not recognised, which is the case of two entries in one folder.
+**Second look.** By reading, a table that was renamed, was given a new location, or has `write.metadata.path` is not taken for a copy. A copy that lies inside its original's own folder [was not recognised](copy-inside-its-original-destroyed-it.md).

@@ -14,3 +14,5 @@ It has loops, so while all loops had checkpoints it was stopped there. The memor
 **Fix.** A checkpoint does not stop a method whose name begins with `destroy` either. The test runs a generated loop under both names on an interrupted thread, and its second case fails without the fix. Those seeds were not run again.
 
 **Cost.** None.
+
+**Second look.** By reading, the engine's methods of that name only clean up, and no user can name a generated method, so no query escapes that way.

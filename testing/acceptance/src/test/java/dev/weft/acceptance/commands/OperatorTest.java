@@ -2,6 +2,7 @@ package dev.weft.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
@@ -103,14 +104,16 @@ final class OperatorTest {
                     .hasLineCount(1)
                     .contains("node-0 did not start", String.valueOf(ports.first()), "in use");
 
+            Stopwatch starting = Stopwatch.createStarted();
             Command node =
                     Distribution.weft("node", "--dir=" + dir, "--memory=2G", "--gateways=127.0.0.1:" + ports.first());
+            boolean slow = starting.elapsed().toSeconds() >= 30;
             assertThat(node.exitCode()).isOne();
             // On busy cores the node may rightly say first that it has been starting for half a minute.
             assertThat(node.err()
                             .lines()
                             .filter(line -> !line.startsWith("WARNING: Using incubator"))
-                            .filter(line -> !line.startsWith("weft: not serving yet")))
+                            .filter(line -> !(slow && line.startsWith("weft: not serving yet"))))
                     .singleElement()
                     .asString()
                     .contains(String.valueOf(ports.first()), "in use");

@@ -717,23 +717,62 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void norDoesACopyInsideItsOriginalsFolder() throws IOException {
+        try (var lake = Warehouse.attach("copy_inside", "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/original/saved/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE original AS SELECT 1 x");
+            lake.write(
+                    "original/saved/metadata/v1.metadata.json",
+                    Files.readString(lake.place("original/metadata/v1.metadata.json")));
+            Map<String, Integer> both = lake.files();
+            lake.execute(glue.attachment("copy_inside", keys(s3.endpoint())));
+            lake.execute("DROP TABLE copy_inside.main.t");
+            assertThat(lake.files()).isEqualTo(both);
+        }
+    }
+
+    @Test
     void aTableThatKeepsItsVersionsElsewhereSparesAnotherInItsFolder() throws IOException {
         try (var lake = Warehouse.attach("lodging", "iceberg", "s3");
                 var glue = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             Map<String, Integer> other = lake.files();
-            lake.execute("CREATE TABLE aside (x integer)");
-            Path version = lake.place("aside/metadata/v1.metadata.json");
-            String properties = "\"properties\":{";
-            String elsewhere = "\"write.metadata.path\":\"%s/aside/metadata\",".formatted(lake.location());
-            Files.writeString(
-                    version,
-                    Files.readString(version).replace("/aside\"", "/t\"").replace(properties, properties + elsewhere));
+            createLodger(lake);
             lake.execute(glue.attachment("lodging", keys(s3.endpoint())));
             lake.refuses("ALTER TABLE lodging.main.t EXECUTE remove_orphan_files", "which files are orphans");
             lake.execute("DROP TABLE lodging.main.t");
             assertThat(lake.files()).containsAllEntriesOf(other);
         }
+    }
+
+    @Test
+    @KnownBug(value = "drop-takes-the-data-of-a-lodger-for-leftovers", failsWith = "the lodger's data")
+    void aTableSparesAnotherInItsFolderThatKeepsItsVersionsElsewhere() throws IOException {
+        try (var lake = Warehouse.attach("hosting", "iceberg", "s3");
+                var host = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json");
+                var lodger = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t (x integer)");
+            createLodger(lake);
+            lake.execute(host.attachment("hosting", keys(s3.endpoint())));
+            lake.execute(lodger.attachment("lodger", keys(s3.endpoint())));
+            lake.execute("INSERT INTO lodger.main.t VALUES 2");
+            Path data = filesIn(lake.folder().resolve("t/data")).getFirst();
+
+            lake.execute("DROP TABLE hosting.main.t");
+
+            assertThat(data).as("the lodger's data").exists();
+        }
+    }
+
+    /** Makes a table whose versions are in the folder aside, and whose data goes to the folder t. */
+    private static void createLodger(Warehouse lake) throws IOException {
+        lake.execute("CREATE TABLE aside (x integer)");
+        Path version = lake.place("aside/metadata/v1.metadata.json");
+        String properties = "\"properties\":{";
+        String elsewhere = "\"write.metadata.path\":\"%s/aside/metadata\",".formatted(lake.location());
+        Files.writeString(
+                version,
+                Files.readString(version).replace("/aside\"", "/t\"").replace(properties, properties + elsewhere));
     }
 
     @Test

@@ -169,10 +169,11 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
     }
 
-    /** Whether a table's current version is neither in its folder nor where it says that its versions go. */
+    /** Whether a table's current version is neither in its folder {@code metadata} nor where it says that its versions go. */
     private static boolean isCopy(TableMetadata table) {
+        String usual = Location.of(table.location()).appendPath("metadata").toString();
         return table.metadataFileLocation() != null
-                && Stream.of(table.location(), table.property(TableFolder.METADATA_PATH, table.location()))
+                && Stream.of(usual, table.property(TableFolder.METADATA_PATH, usual))
                         .noneMatch(folder ->
                                 ServedFolder.holds(Location.of(folder), Location.of(table.metadataFileLocation())));
     }

@@ -1,0 +1,15 @@
+# Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files
+
+- **Area:** files
+- **Class:** LOSS
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.norDoesACopyInsideItsOriginalsFolder`
+
+**How it showed.** By reading, and then in the test. It is a cousin of [a copy elsewhere](copy-in-a-catalog-service-destroyed-its-original.md).
+
+**Cause.** A table counted as an original if its current version lay anywhere below its location.
+
+**Fix.** The version must lie where Iceberg writes versions: below `metadata`, or below the table's `write.metadata.path`.
+
+**Cost.** A table that was registered from a version elsewhere in its folder can be read but not changed, and leaves its files when it is dropped.
