@@ -90,3 +90,10 @@ The logs showed one small bug: [an ended query was stopped while it wound itself
 **`SETTLE WRITES`** was tried by a script on four nodes (seed 81517). Six users inserted through one gateway, which was paused 23 times for 1 to 4 s. Each gave up its statement, settled through another gateway, and looked there before the first was resumed.
 Of the 138 writes whose outcome was unknown, 23 were there and 115 were not, and none of those appeared later. All 626 confirmed writes were kept, and settling took at most 3.1 s.
 A second, short run (seed 81518), on cores that were no longer quiet, killed the gateway once instead. All six unknown writes were absent and stayed so, and the 32 confirmed ones were kept.
+
+### The suite, and the reproductions
+
+A run of the suite on 4af8a2e4 was stopped after half an hour, at a load of 250 on 18 cores. By then `PromisesTest` had broken `RECOVERS` before any fault, because a forced collection deposed the leader.
+[That collection was taken out again](bugs/resident-memory-creeps-through-a-night.md). The other failure was [the test of a taken port](testing.md#tests-that-failed-only-now-and-then).
+
+Of the outside check's 162 reproductions, about 60 were run again while this batch was made, each beside the fix nearest to it, and all of those held. All 162 were last run together on f3b74ef.
