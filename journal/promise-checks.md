@@ -96,4 +96,4 @@ A second, short run (seed 81518), on cores that were no longer quiet, killed the
 A run of the suite on 4af8a2e4 was stopped after half an hour, at a load of 250 on 18 cores. By then `PromisesTest` had broken `RECOVERS` before any fault, because a forced collection deposed the leader.
 [That collection was taken out again](bugs/resident-memory-creeps-through-a-night.md). The other failure was [the test of a taken port](testing.md#tests-that-failed-only-now-and-then).
 
-Of the outside check's 162 reproductions, about 60 were run again while this batch was made, each beside the fix nearest to it, and all of those held. All 162 were last run together on f3b74ef.
+Of the outside check's 162 reproductions, 55 were run again while this batch was made, each beside the fix nearest to it. All of those held, six of them only at a second try, after their ports had been taken. All 162 were last run together on f3b74ef.

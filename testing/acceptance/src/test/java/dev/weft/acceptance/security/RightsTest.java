@@ -305,19 +305,19 @@ final class RightsTest {
         Sql provider = creator("provider");
         run(
                 admin,
-                "CREATE SCHEMA ward",
-                "CREATE TABLE ward.patients AS " + PATIENTS,
-                "GRANT SELECT ON ward.patients TO provider");
+                "CREATE SCHEMA infirmary",
+                "CREATE TABLE infirmary.patients AS " + PATIENTS,
+                "GRANT SELECT ON infirmary.patients TO provider");
         run(
                 provider,
                 "CREATE SCHEMA intake",
                 "CREATE TABLE intake.rows_in AS " + PATIENTS,
-                "CREATE VIEW intake.trap SECURITY INVOKER AS TABLE ward.patients");
+                "CREATE VIEW intake.trap SECURITY INVOKER AS TABLE infirmary.patients");
         run(
                 admin,
-                "REVOKE SELECT ON ward.patients FROM provider",
-                "CREATE VIEW ward.helper SECURITY INVOKER AS TABLE intake.rows_in",
-                model("triage", "ward.helper"),
+                "REVOKE SELECT ON infirmary.patients FROM provider",
+                "CREATE VIEW infirmary.relay SECURITY INVOKER AS TABLE intake.rows_in",
+                model("triage", "infirmary.relay"),
                 "GRANT TRAIN ON MODEL triage TO provider");
 
         run(provider, "DROP TABLE intake.rows_in", "ALTER VIEW intake.trap RENAME TO rows_in");
