@@ -218,9 +218,9 @@ idle files forgotten. After 12 minutes it had 2,980 generated classes, and 240 m
 
 The last part is ten times what the benchmark allows in an hour, so its verdict on resident memory depends on where the collector happens to be. We left the limit as it was set beforehand.
 
-**A second whole night failed too, on resident memory alone.** It ran on 6590de52 with the first one's seed, 105146, with both clusters on four cores that other work also used at times, and with the JVM's account of its memory switched on.
+**A second whole night failed too, on resident memory alone.** [It ran](../docs/results/20270105T163939-night-05eff8c-dirty.json) on what became 6590de52, with the first one's seed, 105146, with both clusters on four cores that other work also used at times, and with the JVM's account of its memory switched on.
 The two gateways grew by 2.3 and 2.7 MB a minute, although that build collected their old objects every three minutes. [The bug is open](bugs/resident-memory-creeps-through-a-night.md), and its file has the trace.
-Their threads went from 253 to 257 and from 256 to 247. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 73,500, and none of 14,438 checked answers was wrong.
+Their threads went from 253 to 257 and from 256 to 247. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 75,836, and none of 14,438 checked answers was wrong.
 The disks grew by 0.91 MB a minute, which appends and the audit log explain. That verdict is of the new check of the disks before it was tightened. No worker's memory has been watched yet.
 
 An attempt to time `desk` and the lookups against ad0d0f4c gave no figures: all six runs met the limit of 260 s that we had set for each.
