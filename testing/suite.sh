@@ -137,6 +137,16 @@ clean_up() {
     rm -rf "$WEFT_TEST_DIR"
 }
 
+# Prints each test that failed, with the first lines of its message and its own line in the stack. A build server may keep only the
+# end of a long output.
+failures_in_short() {
+    awk '/^\[ERROR\] .* <<< (FAILURE|ERROR)!$/ && !/Tests run:/ { print; lines = 5; unplaced = 1; next }
+        /^\[[A-Z]+\]/ { lines = unplaced = 0 }
+        /^\tat dev\.weft\..*Test\.java:/ && unplaced { print; unplaced = 0 }
+        /^\tat / { lines = 0 }
+        lines > 0 && NF { print; lines-- }' "$logs"/*.log | cut -c1-240
+}
+
 # Prints what failed, and last the count. A part that failed without a failing test, by a crash, say, counts as one.
 # The test of a known bug counts as skipped.
 report() {
@@ -150,7 +160,8 @@ report() {
     if ((failed > 0)); then
         (cd "$WEFT_TEST_DIR" && find . -type f \( -path '*/logs/*' -o -name '*.jsonl' \) -print0 |
             tar --null -T - -czf "$logs/nodes.tar.gz") || true
-        printf '\nThe logs of the nodes are in %s.\n' "${logs#"$root"/}/nodes.tar.gz"
+        printf '\nThe logs of the nodes are in %s. What failed, in short:\n' "${logs#"$root"/}/nodes.tar.gz"
+        failures_in_short
     fi
     passed=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $4 - $6 - $8 - $10 } END { print sum + 0 }' "$logs"/*.log)
     skipped=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $10 } END { print sum + 0 }' "$logs"/*.log)

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 336, 317 are fixed and 19 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 337, 318 are fixed and 19 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -367,6 +367,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
 | PROMISE | [A query that had ended was stopped once more while it wound itself up, and the node logged an error](ended-query-was-stopped-while-it-wound-up.md) |  | fixed |
 | PROMISE | [The memory of a node with a far-off clock was not watched](far-off-clock-hid-a-nodes-memory.md) |  | fixed |
+| PROMISE | [A long statement that had ended could hold its share of the gateway's memory for another half minute](forgotten-statements-held-memory-for-planning.md) |  | fixed |
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
 | PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |

@@ -307,12 +307,28 @@ final class HostileClientsTest {
 
     @Test
     void columnsThatMultiplyAreRefused() {
-        String tenfold = "SELECT *, *, *, *, *, *, *, *, *, * FROM (";
-        String counting = "SELECT count(*) FROM (%sSELECT 1%s)";
-        assertThat(admin.longValue(counting.formatted(tenfold.repeat(3), ")".repeat(3))))
-                .isEqualTo(1);
-        assertThatThrownBy(() -> admin.run(counting.formatted(tenfold.repeat(9), ")".repeat(9))))
+        assertThat(admin.longValue(columnsThatMultiply(3))).isEqualTo(1);
+        assertThatThrownBy(() -> admin.run(columnsThatMultiply(9)))
                 .hasMessageContaining("Planning this statement would exceed");
+    }
+
+    /** The last statement grows until it has all the memory for long statements, so it would notice if another held some. */
+    @Test
+    void aLongStatementThatTheEngineHasForgottenHoldsNoMemory() {
+        try (Sql forgotten = as("forgotten")) {
+            forgotten.run("SELECT 1 --" + ",".repeat(200_000));
+        }
+        // The engine remembers the last hundred statements, and each of these questions is one more.
+        Await.until(
+                "it is forgotten",
+                () -> admin.longValue("SELECT count(*) FROM system.runtime.queries WHERE user = 'forgotten'") == 0);
+        assertThatThrownBy(() -> admin.run(columnsThatMultiply(9)))
+                .hasMessageContaining("Planning this statement would exceed");
+    }
+
+    private static String columnsThatMultiply(int levels) {
+        return "SELECT count(*) FROM (" + "SELECT *, *, *, *, *, *, *, *, *, * FROM (".repeat(levels) + "SELECT 1"
+                + ")".repeat(levels + 1);
     }
 
     @Test

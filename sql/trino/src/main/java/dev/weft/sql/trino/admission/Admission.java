@@ -213,6 +213,11 @@ public final class Admission {
         }
     }
 
+    /** Whether a statement has arrived, and the engine has not yet made a query of it. */
+    boolean isYetToBeParsed(QueryId id) {
+        return find(id).filter(statement -> statement.query.isEmpty()).isPresent();
+    }
+
     /** Called once the engine has made a query of the statement. */
     void track(DispatchQuery query) {
         find(query.getQueryId()).ifPresent(statement -> {

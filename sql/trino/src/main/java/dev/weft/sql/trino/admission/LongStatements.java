@@ -15,7 +15,6 @@ import dev.weft.language.Cancellation;
 import dev.weft.sql.tables.accounts.Accounts;
 import io.trino.Session;
 import io.trino.dispatcher.DispatchManager;
-import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryPreparer;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
@@ -25,7 +24,6 @@ import io.trino.sql.tree.Statement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -45,7 +43,7 @@ public final class LongStatements extends QueryPreparer {
     /** How long a statement waits before others must give way to it. */
     private static final long DEFERENCE_NANOS = SECONDS.toNanos(15);
 
-    private record Share(String user, long bytes, long sinceNanos) {}
+    private record Share(String user, long bytes) {}
 
     private final Provider<DispatchManager> dispatcher;
     private final StatementMemory memory;
@@ -127,7 +125,7 @@ public final class LongStatements extends QueryPreparer {
             if (held - own + bytes > BUDGET_BYTES) {
                 throw noRoom();
             }
-            shares.put(query, new Share(session.getUser(), bytes, System.nanoTime()));
+            shares.put(query, new Share(session.getUser(), bytes));
         }
     }
 
@@ -169,7 +167,7 @@ public final class LongStatements extends QueryPreparer {
                 admission.throwVerdict(query);
                 wait(RECHECK_MILLIS);
             }
-            shares.put(query, new Share(session.getUser(), bytes, System.nanoTime()));
+            shares.put(query, new Share(session.getUser(), bytes));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("The statement ended while it was waiting");
@@ -198,15 +196,18 @@ public final class LongStatements extends QueryPreparer {
     }
 
     private long bytesHeld() {
-        shares.entrySet().removeIf(share -> letGo(share.getKey(), share.getValue()));
+        shares.keySet().removeIf(this::letGo);
         return shares.values().stream().mapToLong(Share::bytes).sum();
     }
 
     /** The dispatcher knows a statement only from when it has been parsed, and until it is forgotten. */
-    private boolean letGo(QueryId id, Share share) {
-        Optional<DispatchQuery> query = dispatcher.get().getQueryTracker().tryGetQuery(id);
-        return query.isPresent()
-                ? query.get().isDone() && memory.clear(id)
-                : System.nanoTime() - share.sinceNanos() > PATIENCE_NANOS / 2;
+    private boolean letGo(QueryId id) {
+        return !admission.isYetToBeParsed(id)
+                && dispatcher
+                        .get()
+                        .getQueryTracker()
+                        .tryGetQuery(id)
+                        .map(query -> query.isDone() && memory.clear(id))
+                        .orElse(true);
     }
 }

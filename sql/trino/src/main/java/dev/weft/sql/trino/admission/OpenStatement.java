@@ -24,7 +24,7 @@ final class OpenStatement {
     Optional<FairQueue.Ticket> ticket = Optional.empty();
 
     /** The engine's query, which is present once the statement has been parsed. */
-    Optional<DispatchQuery> query = Optional.empty();
+    volatile Optional<DispatchQuery> query = Optional.empty();
 
     /** Why it must not go on, if that was decided before the engine knew it. */
     volatile TrinoException verdict;
