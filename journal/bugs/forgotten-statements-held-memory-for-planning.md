@@ -6,7 +6,7 @@
 - **Reproduction:** none
 - **Test:** `HostileClientsTest.aLongStatementThatTheEngineHasForgottenHoldsNoMemory`
 
-**How it showed.** `HostileClientsTest` failed once on a fast machine: a statement was refused during its analysis, but not with the expected message. Only the end of the stack was kept. The new test fails without the fix with the same end of the stack, and with "Too many long statements are running" on an idle gateway. That this was the very cause is inferred: `columnsThatMultiplyAreRefused` follows an attack of many long statements by some seconds.
+**How it showed.** `HostileClientsTest` failed once on a fast machine, and then in three of eight runs side by side: `columnsThatMultiplyAreRefused` was told "Too many long statements are running" by an idle gateway. It follows an attack of many long statements by some seconds. The new test forces the moment, and fails so without the fix.
 
 **Cause.** Shares are given back when the next long statement asks for room. The engine knows a statement only from when it is parsed until about ten seconds after its end, so a share whose statement was unknown was taken for one that is still being parsed, unless it was 30 s old. Between 10 s and 30 s, dead statements held memory. For the same reason a statement that took over 30 s to parse lost its share.
 
