@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 337, 318 are fixed and 19 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 339, 320 are fixed and 19 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -312,6 +312,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`FOR INTERVAL` was ignored while a job waited for its source](interval-was-ignored-while-a-job-waited.md) | C2 | fixed |
 | HANG | [A job whose encoding or source was lost never ended, and its reason was overwritten](job-on-a-lost-encoding-never-ended.md) | H11 | fixed |
 | HANG | [A message of over 1 GB counted as a broken link, and was sent again for ever](large-message-was-taken-for-a-broken-link.md) | I5 | fixed |
+| HANG | [A job whose early iteration took over 16 minutes began it again for ever](long-early-iteration-never-ended.md) |  | fixed |
 | HANG | [A job whose scan asked an operator for one huge array was stalled for ever](one-huge-array-kept-a-job-stalled.md) |  | fixed |
 | HANG | [One schedule that counted its source held up all the others](one-schedule-held-up-all-others.md) | C3, G16 | fixed |
 | HANG | [A check of held-out rows that was always refused made the job train the same iterations for ever](refused-check-was-retrained-for-ever.md) | C13 | fixed |
@@ -321,6 +322,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
+| PROMISE | [A flipped bit in a message's header delivered a sound block to the wrong operation](damaged-header-misdirected-a-block.md) |  | fixed |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |

@@ -15,11 +15,12 @@ import java.util.zip.CRC32C;
 
 /**
  * The bytes on a connection between two executors, which carries messages one way. Each is a fixed header, the nodes
- * that it has yet to reach, and the encoded block. A header of length 0 only says that the sender is alive.
+ * that it has yet to reach, and the encoded block. The header's checksum covers the block and where it belongs. A header
+ * of length 0 only says that the sender is alive.
  */
 final class LinkProtocol {
     /** Both ends derive the messages from the layout, so this also changes when the planner cuts or numbers them differently. */
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     private static final int RUN_ID_BYTES_MAX = 256;
     private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
@@ -81,7 +82,8 @@ final class LinkProtocol {
                 .putLong(message.frame())
                 .putInt(message.transfer())
                 .putInt(message.row())
-                .putInt(message.checksum());
+                .putInt(message.checksum()
+                        ^ addressChecksum(message.frame(), message.transfer(), message.row(), envelope.onward()));
         envelope.onward().forEach(header::putInt);
         ByteBuffer[] parts = {header.flip(), message.bytes().asByteBuffer()};
         long written = 0;
@@ -107,7 +109,7 @@ final class LinkProtocol {
         long frame = header.getLong();
         int transfer = header.getInt();
         int row = header.getInt();
-        int checksum = header.getInt();
+        int combinedChecksum = header.getInt();
         if (length < 0 || length > BlockMessage.LENGTH_MAX || hops < 0 || hops > nodeCount) {
             throw new IOException("A malformed message header");
         }
@@ -119,6 +121,7 @@ final class LinkProtocol {
                 throw new IOException("A message for a node that is not in the run");
             }
         }
+        int checksum = combinedChecksum ^ addressChecksum(frame, transfer, row, onward);
         int bytes = length;
         BlockMessage message =
                 new BlockMessage(frame, transfer, row, pool.patiently(() -> pool.allocate(bytes)), length, checksum);
@@ -127,6 +130,13 @@ final class LinkProtocol {
             throw new IOException("A message was damaged on its way");
         }
         return new Envelope(message, onward);
+    }
+
+    private static int addressChecksum(long frame, int transfer, int row, List<Integer> onward) {
+        ByteBuffer address = ByteBuffer.allocate(Long.BYTES + (2 + onward.size()) * Integer.BYTES);
+        address.putLong(frame).putInt(transfer).putInt(row);
+        onward.forEach(address::putInt);
+        return checksum(MemorySegment.ofArray(address.array()));
     }
 
     private ByteBuffer fill(ByteBuffer buffer) throws IOException {

@@ -53,7 +53,12 @@ final class Attempt {
     private static final int SLOWDOWN_MAX = 4;
 
     private static final long PATIENCE_MILLIS = 60_000;
+
+    /** Failures of any kind double the patience at most so often. */
     private static final int PATIENCE_DOUBLINGS_MAX = 4;
+
+    /** Standstills double it on, to two years, since the work may simply take that long. */
+    private static final int STANDSTILL_DOUBLINGS_MAX = 20;
 
     /**
      * Why an attempt broke down.
@@ -98,6 +103,7 @@ final class Attempt {
 
     private Optional<NodeFailure> failure = Optional.empty();
     private long failedAt;
+    private boolean stoodStill;
     private OptionalLong divergedAt = OptionalLong.empty();
     private OptionalLong committingSince = OptionalLong.empty();
     private OptionalDouble lastLoss = OptionalDouble.empty();
@@ -111,11 +117,15 @@ final class Attempt {
 
     private long forgivenAt = Long.MIN_VALUE;
 
-    /** @param failuresBefore how many attempts in a row have broken down since the last commit */
+    /**
+     * @param failuresBefore how many attempts in a row have broken down since the last commit
+     * @param standstillsBefore how many of those {@link #stoodStill stood still}
+     */
     Attempt(
             OpenedAttempt openedAttempt,
             JobGoal goal,
             int failuresBefore,
+            int standstillsBefore,
             LongToDoubleFunction millisBetweenFailures,
             long now) {
         this.openedAttempt = openedAttempt;
@@ -133,7 +143,10 @@ final class Attempt {
                 now);
         this.spoolPrefetch = new SpoolPrefetch(openedAttempt.from());
         // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
-        this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);
+        this.patience = 1
+                << Math.max(
+                        Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX),
+                        Math.min(standstillsBefore, STANDSTILL_DOUBLINGS_MAX));
         if (failuresBefore > 1) {
             grantPolicy.commitEarly();
         }
@@ -260,6 +273,7 @@ final class Attempt {
         if (!isWaitingForSpool()
                 && !isValidating()
                 && hasStoodStillFor(patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis()), now)) {
+            stoodStill = true;
             fail(NodeFailure.of(Kind.CLUSTER, waitingFor(now)), now);
         }
     }
@@ -410,6 +424,11 @@ final class Attempt {
         return culprits.size() > Math.max(1, nodes.size() / 2)
                 ? List.of()
                 : culprits.stream().map(id -> nodes.get(id).worker).toList();
+    }
+
+    /** Whether it was given up because its nodes finished nothing for too long. */
+    boolean stoodStill() {
+        return stoodStill;
     }
 
     void endSoon() {

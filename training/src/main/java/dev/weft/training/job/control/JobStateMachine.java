@@ -60,6 +60,7 @@ public final class JobStateMachine {
     private boolean samplingCancelled;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
+    private int standstillsInARow;
     private int unexpectedInARow;
     private int suspectInARow;
 
@@ -160,7 +161,8 @@ public final class JobStateMachine {
         openedAt = now;
         consideredAt = now;
         failures.begin(now);
-        Attempt attempt = new Attempt(opening, goal, failuresInARow, failures::meanMillisBetween, now);
+        Attempt attempt =
+                new Attempt(opening, goal, failuresInARow, standstillsInARow, failures::meanMillisBetween, now);
         phase = new Running(attempt);
         setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
         if (!attempt.isOver()) {
@@ -215,6 +217,7 @@ public final class JobStateMachine {
         if (attempt.hasProgressed()) {
             setback = Optional.empty();
             failuresInARow = 0;
+            standstillsInARow = 0;
             unexpectedInARow = 0;
         }
         if (attempt.isOver()) {
@@ -236,6 +239,7 @@ public final class JobStateMachine {
             return;
         }
         failures.record(now);
+        standstillsInARow += attempt.stoodStill() ? 1 : 0;
         breakdown.culprits().forEach(worker -> bannedNodes.ban(worker, now));
         setback = Optional.of("Recovering: " + breakdown.reason());
         close(attempt, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);

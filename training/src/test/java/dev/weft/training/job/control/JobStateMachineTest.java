@@ -275,6 +275,16 @@ final class JobStateMachineTest {
     }
 
     @Test
+    void anEarlyIterationThatTakesFarLongerThanPlannedEndsAtLast() {
+        World world = new World(3, ENDLESS);
+        world.initializationMillis = 40 * 60_000;
+        world.runUntil(() -> world.attempt == 6);
+        world.runUntil(() -> world.attempt == 7);
+        world.runUntil(() -> world.committed() >= 0);
+        assertThat(world.attempt).isEqualTo(7);
+    }
+
+    @Test
     void aNodeThatBindsTheProgramForLongHasNotFallenSilent() {
         World world = new World(3, ENDLESS);
         NodeProcessId cold = world.alive.getLast();

@@ -41,6 +41,9 @@ final class World {
     final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
+    /** How much longer than the others the iteration that makes version 0 takes, which no plan foresees. */
+    long initializationMillis;
+
     long scanMillis = 50;
     long commitMillis = 20;
     long openMillis = 5;
@@ -213,7 +216,7 @@ final class World {
                 .isTrue();
         millisWithoutGrant += now - idleSince;
         computing = true;
-        inAttempt(iterationMillis, () -> {
+        inAttempt(iterationMillis + (iteration < 0 ? initializationMillis : 0), () -> {
             iteration++;
             computing = false;
             idleSince = now;
