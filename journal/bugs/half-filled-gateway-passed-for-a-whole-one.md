@@ -16,3 +16,5 @@ And where the half-filled gateway was the only survivor, `weft recover` kept onl
 The first two tests were seen to fail without the fix.
 
 **Cost.** An empty gateway makes a few more syncs while it is filled.
+
+**Second look.** Three cousins still lost changes, and each was forced and mended: [an empty gateway that had only voted](empty-gateway-that-had-voted-passed-for-a-sound-one.md), [a half-filled old disk](gateways-went-on-without-commits-that-they-were-told-of.md), and [a log that damage had cut](recovery-went-back-to-what-damage-had-left.md). By reading, dropping a fragment survives a crash between its steps.

@@ -74,6 +74,15 @@ record CatalogFiles(Path cluster) {
         });
     }
 
+    boolean hasSavedATerm() {
+        try {
+            return Files.readString(logs().resolve("raft-meta"), ISO_8859_1).matches("(?s).*term=[1-9].*");
+        } catch (IOException _) {
+            // The gateway has not made the file yet.
+            return false;
+        }
+    }
+
     Map<Path, String> contents() throws IOException {
         Map<Path, String> contents = new TreeMap<>();
         for (Path file : named(".*")) {

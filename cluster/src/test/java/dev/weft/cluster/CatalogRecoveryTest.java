@@ -193,6 +193,74 @@ final class CatalogRecoveryTest {
         assertThat(cluster.get(0, "key")).contains("first");
     }
 
+    @Test
+    void aGatewayThatHasVotedOnAnEmptyDiskStillCountsAsHavingLostIt() throws IOException {
+        start(3, 0);
+        cluster.stop(1);
+        cluster.put(0, "key", "on two disks");
+        cluster.stop(2);
+        cluster.wipe(2);
+        cluster.withhold((_, _) -> true);
+        cluster.launch(1, 2);
+        await("the empty gateway to vote", CatalogFiles.of(cluster, 2)::hasSavedATerm);
+
+        assertThatTheLossOfTheFirstDiskNeedsTheOperator("a majority of the gateways have lost their disks");
+    }
+
+    @Test
+    void gatewaysThatWereToldOfCommitsDoNotGoOnWithoutThem() throws IOException {
+        start(3, 0);
+        cluster.stop(2);
+        cluster.backUp(2);
+        cluster.start(2);
+        cluster.stop(1);
+        makeAHistoryOfSeveralMessages();
+        cluster.stop(2);
+        cluster.restore(2);
+        sendAllButItsEndTo(1, 2);
+
+        assertThatTheLossOfTheFirstDiskNeedsTheOperator("none of them has every confirmed change");
+    }
+
+    private void assertThatTheLossOfTheFirstDiskNeedsTheOperator(String reason) throws IOException {
+        cluster.stop(0);
+        cluster.wipe(0);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0);
+        await(
+                "the gateway to start, or to give its reason",
+                () -> cluster.nodeIfStarted(0).isPresent()
+                        || cluster.whyEmptyGatewayWaits(0).contains(reason));
+        assertThat(cluster.nodeIfStarted(0))
+                .as("a gateway that goes on without confirmed changes")
+                .isEmpty();
+
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("first");
+        assertThat(Lineage.startOf(cluster.catalog(0).latest().revision())).isPositive();
+    }
+
+    /** No files were kept for what the damage had left, and the gateway had itself confirmed all that it was sent again. */
+    @Test
+    void aGatewayWhoseLogWasCutGivesAllThatItWasSentIfNoOtherHasACatalog() throws IOException {
+        start(3, 0);
+        makeAHistoryOfSeveralMessages();
+        cluster.get(2, "key");
+        cluster.stop(2);
+        for (Path segment : CatalogFiles.of(cluster, 2).named("log_(?!0-).*")) {
+            Files.delete(segment);
+        }
+        sendAllButItsEndTo(2);
+
+        cluster.stop(0, 1);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0, 1);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
     /** One message carries 2 MB. */
     private void makeAHistoryOfSeveralMessages() {
         for (String value : List.of("passing", "further on")) {

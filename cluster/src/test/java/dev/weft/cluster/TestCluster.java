@@ -11,12 +11,15 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.SocketRpc;
 import dev.weft.cluster.rpc.Unreachable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -200,6 +203,15 @@ public final class TestCluster implements AutoCloseable {
     String recoveryFailure() {
         try {
             throw new AssertionError("The recovery went ahead: " + CatalogRecovery.force(gateways, SECRET, true));
+        } catch (ClusterException e) {
+            return e.getMessage();
+        }
+    }
+
+    /** Asks with the first half of {@code weft recover}, which changes nothing on a gateway that has no log. */
+    String whyEmptyGatewayWaits(int number) {
+        try (var rpc = new SocketRpc(new Handshake(SECRET, "operator", true), Address::raftPort)) {
+            return String.valueOf(rpc.call(Peer.at(address(number)), RaftCatalog.PREPARE_RECOVERY, null, PATIENCE));
         } catch (ClusterException e) {
             return e.getMessage();
         }

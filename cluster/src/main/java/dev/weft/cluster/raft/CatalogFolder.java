@@ -53,6 +53,7 @@ final class CatalogFolder {
     private final Path doubtFile;
     private final Path beforeCatchUp;
     private final Path goalFile;
+    private final Path givenUpFile;
     private Set<Path> syncedNames = Set.of();
 
     CatalogFolder(Path root) {
@@ -65,6 +66,7 @@ final class CatalogFolder {
         this.doubtFile = root.resolve("doubted");
         this.beforeCatchUp = root.resolve("before-catch-up");
         this.goalFile = beforeCatchUp.resolve("goal");
+        this.givenUpFile = root.resolve("given-up");
     }
 
     Path root() {
@@ -176,12 +178,13 @@ final class CatalogFolder {
     }
 
     /** Keeps the history as it is now, for a {@link CatchUp}. Nothing may be appended meanwhile. */
-    void keepForCatchUp(LogPosition goal) throws IOException {
+    void keepForCatchUp(LogPosition confirmed, LogPosition goal) throws IOException {
         endCatchUp();
         CatalogFolder kept = new CatalogFolder(beforeCatchUp);
         // The log comes first, since its start is dropped only after an image has replaced it.
         keepAll(list(logs, "{log_*,raft-meta.conf}"), kept.logs);
         keepAll(ImageFile.allIn(images).stream().map(ImageFile::path).toList(), kept.images);
+        ConfirmedMark.write(kept.markFile, confirmed);
         setCatchUpGoal(goal);
     }
 
@@ -211,8 +214,15 @@ final class CatalogFolder {
         ConfirmedMark.write(goalFile, goal);
     }
 
+    /** A goal without a kept history is what a crash leaves at the last step of {@link #undoCatchUp}. */
     LogPosition catchUpGoal() throws IOException {
-        return ConfirmedMark.read(goalFile).orElse(LogPosition.NONE);
+        return Files.notExists(new CatalogFolder(beforeCatchUp).logs)
+                ? LogPosition.NONE
+                : ConfirmedMark.read(goalFile).orElse(LogPosition.NONE);
+    }
+
+    LogPosition givenUpGoal() throws IOException {
+        return ConfirmedMark.read(givenUpFile).orElse(LogPosition.NONE);
     }
 
     void endCatchUp() throws IOException {
@@ -228,8 +238,12 @@ final class CatalogFolder {
     void undoCatchUp() throws IOException {
         CatalogFolder kept = new CatalogFolder(beforeCatchUp);
         FolderSurvey survey = survey();
-        if (!survey.last().reaches(catchUpGoal()) && !kept.survey().last().equals(LogPosition.NONE)) {
-            kept.saveTerm(Math.max(latestTerm(survey), kept.latestTerm(survey)));
+        FolderSurvey before = kept.survey();
+        LogPosition goal = catchUpGoal();
+        if (!survey.last().reaches(goal) && !before.last().equals(LogPosition.NONE)) {
+            kept.saveTerm(Math.max(goal.term(), Math.max(latestTerm(survey), kept.latestTerm(before))));
+            ConfirmedMark.write(givenUpFile, goal.max(givenUpGoal()));
+            ConfirmedMark.write(markFile, before.confirmed().orElse(LogPosition.NONE));
             moveHistoryAway();
             DurableFiles.rename(kept.logs.getParent(), logs.getParent());
         }
@@ -238,8 +252,12 @@ final class CatalogFolder {
 
     /** Whether the folder held no history when it was kept for a {@link CatchUp}. */
     boolean catchUpBeganEmpty() throws IOException {
-        CatalogFolder kept = new CatalogFolder(beforeCatchUp);
-        return Files.exists(kept.logs) && kept.survey().last().equals(LogPosition.NONE);
+        return new CatalogFolder(beforeCatchUp).survey().last().equals(LogPosition.NONE);
+    }
+
+    /** Whether the folder lacked confirmed changes when it was kept for a {@link CatchUp}. */
+    boolean catchUpBeganCut() throws IOException {
+        return new CatalogFolder(beforeCatchUp).survey().lacksConfirmed();
     }
 
     /** Makes the folder empty again, if a {@link CatchUp} that began so is unfinished. */

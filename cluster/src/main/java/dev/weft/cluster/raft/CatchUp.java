@@ -13,24 +13,43 @@ import java.time.Duration;
  * committed with this gateway's help before that, so to go back gives up nothing that it has promised.
  *
  * <p>A gateway that began empty has nothing to go back to. Until it is abreast it holds a <i>fragment</i>, from which a
- * recovery goes on only if no other gateway has a catalog.
+ * recovery goes on only if no other gateway has a catalog. Nor does one whose log was <i>cut</i> by damage go back, unless
+ * another has a whole catalog: it would give up what it had promised, for a revision whose files nobody has kept.
  */
 final class CatchUp {
     /** Less than the silence after which a gateway counts as down, and the collector stops waiting for it. */
     private static final Duration RECENT = Duration.ofSeconds(3);
 
     private final CatalogFolder folder;
+    private final LogPosition givenUp;
     private volatile Deadline abreastUntil = Deadline.after(Duration.ZERO);
 
     /** What the log must reach before the kept folder is of no more use, or {@link LogPosition#NONE} if none is kept. */
     private volatile LogPosition goal;
 
     private volatile boolean beganEmpty;
+    private volatile boolean beganCut;
 
     CatchUp(CatalogFolder folder) throws IOException {
         this.folder = folder;
         this.goal = folder.catchUpGoal();
         this.beganEmpty = !goal.equals(LogPosition.NONE) && folder.catchUpBeganEmpty();
+        this.beganCut = !goal.equals(LogPosition.NONE) && folder.catchUpBeganCut();
+        this.givenUp = folder.givenUpGoal();
+    }
+
+    LogPosition goal() {
+        return goal;
+    }
+
+    /** The goal of the last catch-up that was undone. Gateways that go on without it must begin a lineage. */
+    LogPosition givenUp() {
+        return givenUp;
+    }
+
+    /** Whether the log lacks changes that this gateway has confirmed, or did when the unfinished catch-up began. */
+    boolean isCut(LogPosition last, LogPosition confirmed) {
+        return isUnfinished(last) ? beganCut : !last.reaches(confirmed);
     }
 
     boolean isFragment(LogPosition last) {
@@ -47,7 +66,7 @@ final class CatchUp {
      * @param end where the message ends
      * @param divisible whether a crash could leave only a part of it
      */
-    void beforeWriting(LogPosition last, LogPosition end, boolean divisible, LogPosition abreast) throws IOException {
+    void beforeWriting(LogPosition last, LogPosition confirmed, LogPosition end, boolean divisible, LogPosition abreast) throws IOException {
         if (isUnfinished(last)) {
             if (!goal.reaches(abreast)) {
                 folder.setCatchUpGoal(abreast);
@@ -57,8 +76,9 @@ final class CatchUp {
         }
         boolean mayStopShort = !end.reaches(abreast) || (divisible && abreastUntil.passed());
         if (mayStopShort && !last.reaches(abreast)) {
-            folder.keepForCatchUp(abreast);
+            folder.keepForCatchUp(confirmed, abreast);
             beganEmpty = last.equals(LogPosition.NONE);
+            beganCut = !last.reaches(confirmed);
             goal = abreast;
         }
     }

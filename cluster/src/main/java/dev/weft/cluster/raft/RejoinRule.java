@@ -97,11 +97,17 @@ final class RejoinRule {
         }
         boolean founded = !newest.last().equals(LogPosition.NONE)
                 || all.stream().anyMatch(one -> !one.clusterId().isEmpty());
-        if (founded && heard.stream().filter(ReplicaStatus::blank).count() >= majority) {
+        // Founders may have voted and yet have no entry. But a commit is in most logs, so after one no term is an excuse.
+        boolean committed = all.stream()
+                .anyMatch(one -> !one.clusterId().isEmpty() || !one.confirmed().equals(LogPosition.NONE));
+        long lostDisks = heard.stream()
+                .filter(one -> one.blank() || (committed && one.last().equals(LogPosition.NONE) && !one.forced()))
+                .count();
+        if (founded && lostDisks >= majority) {
             return new Wait("a majority of the gateways have lost their disks, so committed changes may be lost");
         }
-        if (heard.stream().anyMatch(one -> !newest.last().reaches(one.confirmed()))) {
-            return new Wait("the gateways' logs are damaged, and none of them has every confirmed change");
+        if (heard.stream().anyMatch(one -> one.knowsCommitBeyond(newest.last()))) {
+            return new Wait("the gateways' logs are damaged or old, and none of them has every confirmed change");
         }
         return new Bound(term, newest.last(), true);
     }

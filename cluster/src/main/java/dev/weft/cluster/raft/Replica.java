@@ -300,6 +300,8 @@ final class Replica implements AutoCloseable {
     }
 
     ReplicaStatus status(String clusterId) {
+        // The mark is read before the log, which a moment later is sure to reach it unless the log has been cut.
+        LogPosition confirmed = machine.confirmed();
         // The term is read on both sides, so that leadership of one term is never claimed for another.
         long term = term();
         boolean leads = isLeader();
@@ -311,9 +313,11 @@ final class Replica implements AutoCloseable {
                 voters().all(),
                 termAfter,
                 last,
-                machine.confirmed(),
+                confirmed.max(catchUp.givenUp()),
+                catchUp.goal(),
                 doubt.isPresent() || catchUp.isFragment(last),
-                catchUp.isUnfinished(last),
+                catchUp.isCut(last, confirmed),
+                gate.isForced(),
                 gate.caughtUp(last),
                 gate.isUnvouched(),
                 leads && term == termAfter);
@@ -545,7 +549,7 @@ final class Replica implements AutoCloseable {
         List<LogEntryProto> entries = request.getEntriesList();
         if (!entries.isEmpty()) {
             LogPosition end = LogPosition.of(TermIndex.valueOf(entries.getLast()));
-            catchUp.beforeWriting(last(), end, entries.size() > 1, abreast);
+            catchUp.beforeWriting(last(), machine.confirmed(), end, entries.size() > 1, abreast);
         }
         AppendEntriesReplyProto reply = server.appendEntries(request);
         if (!entries.isEmpty()) {
@@ -593,7 +597,7 @@ final class Replica implements AutoCloseable {
         if (isOfAnotherHistory(request.getLeaderTerm(), image, last())) {
             throw abandon();
         }
-        catchUp.beforeWriting(last(), image, false, abreast);
+        catchUp.beforeWriting(last(), machine.confirmed(), image, false, abreast);
         cutLogThatContradicts(image, request);
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {

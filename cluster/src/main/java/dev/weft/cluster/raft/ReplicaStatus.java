@@ -1,6 +1,7 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
@@ -12,9 +13,11 @@ import java.util.Set;
  *
  * @param clusterId empty until its disk has belonged to a cluster
  * @param voters the gateways according to its log; while one is being replaced, the old and the new together
- * @param confirmed its {@link ConfirmedMark}, which lies beyond the end of its log if that has been cut
+ * @param confirmed lies beyond the end of its log if that has been cut, or has gone back to before a {@link CatchUp}
+ * @param goal of its latest {@link CatchUp}: a leader's term, and the index of that leader's last commit
  * @param doubted whether its log is known to be an old one, or is a fragment
- * @param partWay whether its log ends in the midst of a {@link CatchUp}
+ * @param cut see {@link CatchUp#isCut}
+ * @param forced whether an operator has let it go on without proof
  * @param caughtUp whether it is known to remember everything that it has ever promised
  * @param unvouched see {@link VoterGate#isUnvouched}
  */
@@ -25,8 +28,10 @@ record ReplicaStatus(
         long term,
         LogPosition last,
         LogPosition confirmed,
+        LogPosition goal,
         boolean doubted,
-        boolean partWay,
+        boolean cut,
+        boolean forced,
         boolean caughtUp,
         boolean unvouched,
         boolean leader) {
@@ -36,9 +41,22 @@ record ReplicaStatus(
         return Json.read(quorumCaller.call(other, ASK, new byte[0], timeout).array(), ReplicaStatus.class);
     }
 
-    /** Whether the gateway has a catalog that was once whole, if need be by going back to before a {@link CatchUp}. */
+    /** Whether its log ends in the midst of a {@link CatchUp}. */
+    boolean partWay() {
+        return !last.reaches(goal);
+    }
+
+    /**
+     * Whether the gateway knows of a commit that a log with this end lacks. Of the goal only the index counts, since that
+     * leader may have committed nothing of its own term, and not even that once a recovery has followed.
+     */
+    boolean knowsCommitBeyond(LogPosition end) {
+        return !end.reaches(confirmed) || (end.index() < goal.index() && Lineage.startOf(end.term()) <= goal.term());
+    }
+
+    /** Whether the gateway has all of the catalog that it last had, if need be by going back to before a {@link CatchUp}. */
     boolean hasWholeCatalog() {
-        return !doubted && !last.equals(LogPosition.NONE);
+        return !doubted && !cut && !last.equals(LogPosition.NONE);
     }
 
     /** Whether the gateway has visibly lost what it once held, or never held anything. */

@@ -166,13 +166,21 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void goBack(Replica replica) throws InterruptedException {
-        if (!replica.holdsFragment()) {
-            reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
-        } else if (require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)).stream()
-                .anyMatch(ReplicaStatus::hasWholeCatalog)) {
+        boolean fragment = replica.holdsFragment();
+        if ((fragment || replica.status(clusterId.get()).cut()) && !anyHasAWholeCatalog()) {
+            return;
+        }
+        if (fragment) {
             reopenAfter(
                     replica, "it has only a part of the catalog, and another has a whole one", folder::dropFragment);
+        } else {
+            reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
         }
+    }
+
+    private boolean anyHasAWholeCatalog() {
+        return require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)).stream()
+                .anyMatch(ReplicaStatus::hasWholeCatalog);
     }
 
     private void nameNewVotersIfDue() throws InterruptedException {

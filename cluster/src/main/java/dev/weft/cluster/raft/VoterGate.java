@@ -47,6 +47,10 @@ final class VoterGate {
         return unvouched;
     }
 
+    synchronized boolean isForced() {
+        return forced;
+    }
+
     synchronized void vouchedFor() {
         unvouched = false;
     }

@@ -97,6 +97,40 @@ final class CatalogFolderTest {
         assertThat(steps).isGreaterThan(10);
     }
 
+    /** Whatever step fails, the folder is either back where it was, or still known to be part of the way. */
+    @Test
+    void goingBackThatFailsAtAnyStepCanBeDoneAgainAndRemembersTheGoal() throws IOException {
+        int steps = 0;
+        for (boolean failed = true; failed; steps++) {
+            CatalogFolder folder = copy("copy-" + steps);
+            LogPosition arrived = folder.survey().last();
+            Path newest = folder.segments().getLast().path();
+            Path later = Files.move(newest, folder.root().resolveSibling("later"));
+            LogPosition before = folder.survey().last();
+            LogPosition goal = new LogPosition(arrived.term(), arrived.index() + 1);
+            folder.keepForCatchUp(before, goal);
+            Files.move(later, newest);
+
+            FailingDisk disk = new FailingDisk(steps);
+            try {
+                new CatalogFolder(disk.at(folder.root())).undoCatchUp();
+            } catch (IOException _) {
+                prepare(folder, false);
+                LogPosition last = folder.survey().last();
+                assertThat(new CatchUp(folder).isUnfinished(last))
+                        .as("after %d steps", steps)
+                        .isEqualTo(!last.equals(before));
+                folder.undoCatchUp();
+            }
+            failed = disk.hasFailed();
+
+            assertThat(folder.survey().last()).isEqualTo(before);
+            assertThat(folder.survey().lacksConfirmed()).isFalse();
+            assertThat(folder.givenUpGoal()).isEqualTo(goal);
+        }
+        assertThat(steps).isGreaterThan(10);
+    }
+
     /** After a failed sync, the old files may hold bytes that are only in the system's cache. */
     @Test
     void theNewestSegmentAndImageAreWrittenAnew() throws IOException {

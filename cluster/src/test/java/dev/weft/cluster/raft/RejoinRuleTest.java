@@ -2,10 +2,12 @@ package dev.weft.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -45,28 +47,44 @@ final class RejoinRuleTest {
     }
 
     @Test
+    void anEmptyDiskThatKnowsATermCountsAsLostOnceAnythingIsCommittedUnlessItWasForced() {
+        Status voted = new Status(1, "", 3, LogPosition.NONE);
+        ReplicaStatus founder = new Status(4, "", 3, new LogPosition(3, 0)).build();
+        ReplicaStatus otherFounder = new Status(5, "", 3, LogPosition.NONE).build();
+        assertThat(decide(voted.build(), wiped(2), wiped(3), founder, otherFounder))
+                .isInstanceOf(Bound.class);
+
+        ReplicaStatus[] others = {wiped(2), wiped(3), restarted(4, 3, 21), restarted(5, 3, 20)};
+        assertThat(decide(voted.build(), others)).isInstanceOf(Wait.class);
+        assertThat(decide(voted.forced(), others)).isInstanceOf(Bound.class);
+    }
+
+    @Test
+    void someLogMustHaveTheLastCommitOfWhichALeaderHasTold() {
+        ReplicaStatus[] others = {wiped(2), restarted(3, 3, 10), restarted(4, 3, 10), restarted(5, 3, 21)};
+        Status self = Status.ours(1, 3, 15);
+        assertThat(decide(self.catchingUpTo(3, 22), others)).isInstanceOf(Wait.class);
+        assertThat(decide(self.catchingUpTo(4, 21), others))
+                .as("if only the leader's own first entry has gone with its disk")
+                .isInstanceOf(Bound.class);
+
+        others[3] = restarted(5, Lineage.after(3, Instant.now()) + 1, 11);
+        assertThat(decide(self.catchingUpTo(3, 22), others))
+                .as("after a recovery that this gateway has missed")
+                .isInstanceOf(Bound.class);
+    }
+
+    @Test
     void onlyDisksThatNeverBelongedToAClusterFoundOne() {
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
                 .isEqualTo(new Bound(0, LogPosition.NONE, true));
-        ReplicaStatus lostItsLog = new ReplicaStatus(
-                gateway(5), "ours", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
+        ReplicaStatus lostItsLog = new Status(5, "ours", 0, LogPosition.NONE).build();
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), lostItsLog)).isInstanceOf(Wait.class);
     }
 
     @Test
     void aDiskOfAnotherClusterIsNotBelieved() {
-        ReplicaStatus stranger = new ReplicaStatus(
-                gateway(5),
-                "theirs",
-                FIVE,
-                9,
-                new LogPosition(9, 99),
-                LogPosition.NONE,
-                false,
-                false,
-                false,
-                false,
-                false);
+        ReplicaStatus stranger = new Status(5, "theirs", 9, new LogPosition(9, 99)).build();
         assertThat(decide(restarted(1, 3, 20), follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20), stranger))
                 .isEqualTo(new Bound(3, new LogPosition(3, 20), false));
         assertThat(decide(stranger, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
@@ -125,52 +143,46 @@ final class RejoinRuleTest {
     }
 
     private static ReplicaStatus wiped(int number) {
-        return new ReplicaStatus(
-                gateway(number), "", FIVE, 0, LogPosition.NONE, LogPosition.NONE, false, false, false, false, false);
+        return new Status(number, "", 0, LogPosition.NONE).build();
     }
 
     private static ReplicaStatus restarted(int number, long term, long index) {
-        return new ReplicaStatus(
-                gateway(number),
-                "ours",
-                FIVE,
-                term,
-                new LogPosition(term, index),
-                LogPosition.NONE,
-                false,
-                false,
-                false,
-                false,
-                false);
+        return Status.ours(number, term, index).build();
     }
 
     private static ReplicaStatus follower(int number, long term, long index) {
-        return new ReplicaStatus(
-                gateway(number),
-                "ours",
-                FIVE,
-                term,
-                new LogPosition(term, index),
-                LogPosition.NONE,
-                false,
-                false,
-                true,
-                false,
-                false);
+        return Status.ours(number, term, index).caughtUp(false);
     }
 
     private static ReplicaStatus leader(int number, long term, long index) {
-        return new ReplicaStatus(
-                gateway(number),
-                "ours",
-                FIVE,
-                term,
-                new LogPosition(term, index),
-                LogPosition.NONE,
-                false,
-                false,
-                true,
-                false,
-                true);
+        return Status.ours(number, term, index).caughtUp(true);
+    }
+
+    /** What the cases vary in a {@link ReplicaStatus}. */
+    private record Status(int number, String clusterId, long term, LogPosition last) {
+        static Status ours(int number, long term, long index) {
+            return new Status(number, "ours", term, new LogPosition(term, index));
+        }
+
+        ReplicaStatus build() {
+            return build(LogPosition.NONE, false, false, false);
+        }
+
+        ReplicaStatus catchingUpTo(long leaderTerm, long commitIndex) {
+            return build(new LogPosition(leaderTerm, commitIndex), false, false, false);
+        }
+
+        ReplicaStatus forced() {
+            return build(LogPosition.NONE, true, false, false);
+        }
+
+        ReplicaStatus caughtUp(boolean leader) {
+            return build(LogPosition.NONE, false, true, leader);
+        }
+
+        private ReplicaStatus build(LogPosition goal, boolean forced, boolean caughtUp, boolean leader) {
+            return new ReplicaStatus(
+                    gateway(number), clusterId, FIVE, term, last, LogPosition.NONE, goal, false, false, forced, caughtUp, false, leader);
+        }
     }
 }
