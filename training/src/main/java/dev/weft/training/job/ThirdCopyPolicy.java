@@ -10,17 +10,21 @@ import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
  * Decides when a model is due for a third copy, by how long it has had work that no safe version holds. It goes by the
- * versions and a monotonic clock, so neither the pattern of jobs nor the time of day can put a copy off.
+ * versions and a monotonic clock, so neither the pattern of jobs nor the time of day can put a copy off. Only at its
+ * first look does it count the wait so far from the versions' times, so that restarts cannot put one off either.
  */
 final class ThirdCopyPolicy {
     /**
@@ -44,23 +48,28 @@ final class ThirdCopyPolicy {
     record Due(Model model, OptionalLong version) {}
 
     private final Clock clock;
+    private final InstantSource timeOfDay;
     private final Duration delay;
     private final Map<String, Duration> waits = new HashMap<>();
     private Map<String, Exposure> exposures = Map.of();
     private Map<Due, Deadline> lastingDeadlines = Map.of();
+    private boolean hasLooked;
 
     /** @param delay the wait for a model that is at rest, or quickly copied */
-    ThirdCopyPolicy(Clock clock, Duration delay) {
+    ThirdCopyPolicy(Clock clock, InstantSource timeOfDay, Duration delay) {
         this.clock = clock;
+        this.timeOfDay = timeOfDay;
         this.delay = delay;
     }
 
     /** Takes a look, and returns what is due: the latest versions first. */
     List<Due> due(Snapshot snapshot) {
-        return Stream.concat(
+        List<Due> due = Stream.concat(
                         dueForTheLatest(snapshot).stream().map(model -> new Due(model, OptionalLong.empty())),
                         dueAmongTheLasting(snapshot).stream())
                 .toList();
+        hasLooked = true;
+        return due;
     }
 
     /**
@@ -73,7 +82,7 @@ final class ThirdCopyPolicy {
             for (Version version : Versions.lasting(snapshot, model).reversed()) {
                 if (!version.isSafe()) {
                     Due due = new Due(model, OptionalLong.of(version.number()));
-                    seen.put(due, lastingDeadlines.getOrDefault(due, Deadline.after(delay, clock)));
+                    seen.put(due, lastingDeadlines.getOrDefault(due, restOf(version)));
                 }
             }
         }
@@ -90,7 +99,7 @@ final class ThirdCopyPolicy {
             if (versions.isEmpty() || versions.getLast().isSafe()) {
                 continue;
             }
-            Exposure exposure = follow(exposures.get(model.id()), versions);
+            Exposure exposure = follow(exposures.get(model.id()), model, versions);
             seen.put(model.id(), exposure);
             boolean atRest =
                     exposure.rested.passed() && Jobs.activeOn(snapshot, model).isEmpty();
@@ -110,17 +119,28 @@ final class ThirdCopyPolicy {
         waits.put(model.id(), Comparators.min(wait, delay.multipliedBy(DELAYS_MAX)));
     }
 
-    private Exposure follow(Exposure before, List<Version> versions) {
-        long safe = versions.stream()
-                .filter(Version::isSafe)
-                .mapToLong(Version::number)
-                .max()
-                .orElse(-1);
-        long latest = versions.getLast().number();
+    private Exposure follow(Exposure before, Model model, List<Version> versions) {
+        Optional<Version> lastSafe = versions.reversed().stream().filter(Version::isSafe).findFirst();
+        long safe = lastSafe.map(Version::number).orElse(-1L);
+        // The first version that lacked a third copy may not be kept any more, but it came no earlier than this.
+        Instant exposed = lastSafe.map(Version::committedAt).orElse(model.createdAt());
+        Version latest = versions.getLast();
         return new Exposure(
                 safe,
-                before == null || before.safeVersion < safe ? clock.nanos() : before.sinceNanos,
-                latest,
-                before == null || before.latestVersion != latest ? Deadline.after(delay, clock) : before.rested);
+                before == null || before.safeVersion < safe
+                        ? clock.nanos() - unseenWait(exposed).toNanos()
+                        : before.sinceNanos,
+                latest.number(),
+                before == null || before.latestVersion != latest.number() ? restOf(latest) : before.rested);
+    }
+
+    private Deadline restOf(Version version) {
+        return Deadline.after(delay.minus(unseenWait(version.committedAt())), clock);
+    }
+
+    /** How much of the delay had passed before this process first looked. What it finds later has only just come. */
+    private Duration unseenWait(Instant since) {
+        Duration age = hasLooked ? Duration.ZERO : Duration.between(since, timeOfDay.instant());
+        return age.isNegative() ? Duration.ZERO : Comparators.min(age, delay);
     }
 }

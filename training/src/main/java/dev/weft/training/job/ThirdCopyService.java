@@ -24,6 +24,7 @@ import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -63,7 +64,7 @@ public final class ThirdCopyService implements AutoCloseable {
     public ThirdCopyService(ClusterNode cluster, Store store) {
         this.cluster = cluster;
         this.store = store;
-        this.thirdCopyPolicy = new ThirdCopyPolicy(cluster.clock(), DELAY);
+        this.thirdCopyPolicy = new ThirdCopyPolicy(cluster.clock(), InstantSource.system(), DELAY);
         cluster.rpc().handle(COPY, copy -> copier.submit(() -> rewrite(copy)).get());
         loop = BackgroundLoop.start("third-copy-check", () -> DELAY.dividedBy(5), this::round);
     }

@@ -38,7 +38,7 @@ final class ThirdCopyPolicyTest implements Clock {
             new Model.Inputs(FILE, 1, 2, 10, 0));
 
     private final MemoryCatalog catalog = new MemoryCatalog();
-    private final ThirdCopyPolicy thirdCopyPolicy = new ThirdCopyPolicy(this, Duration.ofMinutes(5));
+    private ThirdCopyPolicy thirdCopyPolicy = startedAfresh(Duration.ZERO);
     private long now;
 
     @BeforeEach
@@ -69,6 +69,21 @@ final class ThirdCopyPolicyTest implements Clock {
         assertThat(minutesUntilDue(false)).isEqualTo(5);
     }
 
+    @ParameterizedTest(name = "training: {0}, the time of day is off by {1} minutes")
+    @CsvSource({"true, 0, 2", "false, 0, 2", "true, -60, 5", "false, 60, 0"})
+    void theWaitGoesOnWhenEveryGatewayRestarts(boolean training, int clockErrorMinutes, int minutesLeft) {
+        commit(2);
+        sleep(Duration.ofMinutes(3));
+        assertThat(thirdCopyPolicy.due(catalog.snapshot())).isEmpty();
+
+        thirdCopyPolicy = startedAfresh(Duration.ofMinutes(clockErrorMinutes));
+        assertThat(minutesUntilDue(training)).isEqualTo(minutesLeft);
+    }
+
+    private ThirdCopyPolicy startedAfresh(Duration clockError) {
+        return new ThirdCopyPolicy(this, () -> Instant.EPOCH.plusNanos(now).plus(clockError), Duration.ofMinutes(5));
+    }
+
     private int minutesUntilDue(boolean training) {
         for (int minutes = 0; minutes < 600; minutes++) {
             if (training) {
@@ -93,7 +108,7 @@ final class ThirdCopyPolicyTest implements Clock {
             return new VersionEdit(Transaction.on(snapshot), MODEL)
                     .append(
                             new TrainingRecipe(latest, MODEL, new FrozenQuery(QUERY, "", List.of(), List.of(), 0)),
-                            new Version(latest + 1, Instant.EPOCH, "bits", copies, 4, Optional.empty(), latest, FILE))
+                            new Version(latest + 1, Instant.EPOCH.plusNanos(now), "bits", copies, 4, Optional.empty(), latest, FILE))
                     .apply()
                     .build();
         });
