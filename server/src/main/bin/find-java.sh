@@ -1,4 +1,5 @@
-# Sourced by both launchers. Sets JAVA_HOME to a Java 25 or later that has the given tool, or exits saying how to get one.
+# Sourced by both launchers. Sets JAVA_HOME to a Java 25 that has the given tool, or exits saying how to get one.
+# A later Java will not do: only this one's compiler is tested for the bits that the kernels compute.
 
 fail() {
     echo "weft: $*" >&2
@@ -13,7 +14,7 @@ find_java() {
         "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* /Library/Java/JavaVirtualMachines/*/Contents/Home; do
         [ -x "$candidate/bin/$tool" ] && [ -r "$candidate/release" ] || continue
         version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$candidate/release")
-        if [ "${version:-0}" -ge 25 ]; then
+        if [ "${version:-0}" -eq 25 ]; then
             export JAVA_HOME=$candidate
             return
         fi

@@ -9,6 +9,8 @@ import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,20 @@ final class ArchiveTest {
                 .noneMatch(name -> name.matches(
                         ".*/(weft-(bench|faults|harness|testkit|simulation|fuzz|acceptance)|junit|assertj)-.*"));
         assertThat(Command.run(launcher.toString(), "bench", "peak").err()).contains("this copy has no benchmarks");
+    }
+
+    @Test
+    void passesOverALaterJava() throws IOException {
+        Path later = dir.resolve("java-26");
+        Path java = Files.createDirectories(later.resolve("bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\necho 'the untested Java ran' >&2\nexit 1\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        Files.writeString(later.resolve("release"), "JAVA_VERSION=\"26.0.1\"\n");
+        String path = Path.of(System.getProperty("java.home"), "bin") + ":" + System.getenv("PATH");
+
+        Command help = Command.run(
+                List.of(launcher.toString(), "--help"), Map.of("JAVA_HOME", later.toString(), "PATH", path));
+        assertThat(help.orThrow().out()).contains("recover");
     }
 
     @Test
