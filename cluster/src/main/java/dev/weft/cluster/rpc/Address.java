@@ -16,7 +16,7 @@ public record Address(String host, int port) {
     private static final int PORT_MAX = 65_535 - 4 * STEP;
 
     public Address {
-        if (host.isBlank() || port < 1 || port > PORT_MAX) {
+        if (host.isBlank() || !isPort(port)) {
             throw new IllegalArgumentException(
                     "'%s:%d' is not a host and a port from 1 to %d".formatted(host, port, PORT_MAX));
         }
@@ -24,8 +24,12 @@ public record Address(String host, int port) {
 
     /** Returns the port, if it leaves room for those that follow from it. */
     public static int checkPort(int port) {
-        checkArgument(port >= 1 && port <= PORT_MAX, "%s is not a port from 1 to %s", port, PORT_MAX);
+        checkArgument(isPort(port), "%s is not a port from 1 to %s", port, PORT_MAX);
         return port;
+    }
+
+    private static boolean isPort(int port) {
+        return port >= 1 && port <= PORT_MAX;
     }
 
     /** Reads {@code host} or {@code host:port}. */
