@@ -829,6 +829,34 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    /** {@link AttachedCatalogsTest} shows with a real death that this is what a gateway leaves. */
+    @Test
+    @KnownBug(value = "dead-creation-blocks-its-iceberg-folder", failsWith = "which holds other files")
+    void aCreationWhoseGatewayDiedLeavesItsFolderFreeForTheNext() throws IOException {
+        try (var lake = Warehouse.attach("bereft", "iceberg", "disk")) {
+            lake.write("t/data/20260101_000000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "of a dead write");
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+        }
+    }
+
+    /** A service's writer first writes the next version, and then asks the service to point to it. This one died between. */
+    @Test
+    @KnownBug(value = "folder-shows-a-version-that-its-service-never-committed", failsWith = "the committed rows")
+    void aVersionThatItsCatalogServiceNeverCommittedIsNotRead() throws IOException {
+        try (var lake = Warehouse.attach("uncommitted", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            for (Path file : filesIn(lake.folder().resolve("t/metadata"))) {
+                String asAServiceNamesIt =
+                        file.getFileName().toString().replaceFirst("^v(\\d+)", "0000$1-" + UUID.randomUUID());
+                Files.move(file, file.resolveSibling(asAServiceNamesIt));
+            }
+            Files.delete(lake.folder().resolve("t/metadata/version-hint.text"));
+
+            assertThat(lake.session().column("TABLE t")).as("the committed rows").containsExactly(1);
+        }
+    }
+
     @Test
     void aCreationLeavesNoFileOfAnAttemptThatBrokeOff() throws IOException {
         try (var lake = Warehouse.attach("retried", "iceberg", "disk")) {

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,10 +68,6 @@ final class InterruptedCatchUpTest extends RecoverableCluster {
         node(0).cluster()
                 .catalog()
                 .update(snapshot -> Transaction.on(snapshot).put(key, value).build());
-    }
-
-    private boolean isGone(FileRef file) {
-        return store().locate(List.of(file)).getOrDefault(file, List.of()).isEmpty();
     }
 
     private boolean thirdGatewaysLogHolds(String text) {

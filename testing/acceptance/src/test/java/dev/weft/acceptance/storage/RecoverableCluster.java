@@ -29,6 +29,7 @@ import dev.weft.store.node.StoreNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -108,6 +110,21 @@ abstract class RecoverableCluster {
     /** Drops a leader's messages of entries to the third gateway where the rule says, which gets the bytes as text. */
     void withholdFromTheThirdGateway(Predicate<String> rule) {
         withheld = rule;
+    }
+
+    /** Copies a stopped node's folder, and returns the copy. */
+    Path backUp(int number) throws IOException {
+        Path backup = root.resolve("backup-" + number);
+        try (Stream<Path> paths = Files.walk(directory(number))) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, backup.resolve(directory(number).relativize(path)));
+            }
+        }
+        return backup;
+    }
+
+    boolean isGone(FileRef file) {
+        return store().locate(List.of(file)).getOrDefault(file, List.of()).isEmpty();
     }
 
     Path directory(int number) {
