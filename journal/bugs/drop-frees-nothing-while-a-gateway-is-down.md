@@ -14,3 +14,5 @@
 **Fix.** None that is safe. The files that an operator would drop for room are the very ones that such a recovery needs, and nobody can know beforehand that none will come. The old bug lost confirmed data, and was worse. Draining or replacing the gateway is how an operator says that none will.
 
 **Cost.** None.
+
+**Second look.** By reading, the argument holds: the files of a dropped table are just those that a recovery from the absent gateway would name. No small and safe fix was found.

@@ -14,3 +14,5 @@ The test was not run without the fix.
 **Fix.** It fails with `CATALOG_UNAVAILABLE`, as a look at a table does. `system.jobs` needs no such look, and still answers.
 
 **Cost.** Attached catalogs cannot be read or listed without a majority.
+
+**Second look.** By reading the change, a look no longer falls back on the gateway's own copy, and the remembered failure lapses as soon as there is a leader. Nothing was found.

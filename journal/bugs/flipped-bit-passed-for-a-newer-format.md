@@ -14,3 +14,5 @@
 Any other copy with a higher number still stops the node.
 
 **Cost.** None.
+
+**Second look.** By reading, a copy is passed over only beside a sound one of this release, so one is always left. A newer release's folder would be opened only if one of its copies flipped to this very format just before a downgrade.

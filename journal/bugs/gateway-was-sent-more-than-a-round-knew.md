@@ -13,3 +13,5 @@
 **Fix.** The bound is the leader's revision after it has looked at the logs. A lease begins before any commit names its files, so that covers commits which are still under way, too.
 
 **Cost.** None.
+
+**Second look.** By reading, the bound covers whatever a gateway can have been sent. But one that was sent more than a round knew could also [pass for caught up too early](files-were-collected-before-a-catch-up-was-whole.md), which was mended.

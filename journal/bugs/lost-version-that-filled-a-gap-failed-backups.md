@@ -13,3 +13,5 @@
 **Fix.** The earlier backup has a version only if its own listing names that version's files as roots.
 
 **Cost.** None.
+
+**Second look.** By reading the change, a version that an earlier backup has whole is among its roots, and so is still never left out. Nothing was found.

@@ -14,3 +14,5 @@ With one of three down, that stopped the catalog until it was back.
 **Fix.** The replica is caught up from the moment that it takes the promises over.
 
 **Cost.** None.
+
+**Second look.** By reading, promises are taken over only where the log bears them out, and never after a recovery has changed the folder or another process has taken the address. Nothing was found.

@@ -14,3 +14,5 @@
 **Fix.** None was attempted. A longer limit would slow every failover, and the rule for restarted gateways waits out the same limit, so it cannot simply grow with the disks' delay.
 
 **Cost.** None.
+
+**Second look.** By reading, the limit is also what keeps a vote from before a restart from being counted, so it was left as it is.

@@ -13,3 +13,5 @@
 **Fix.** `system.nodes` tells how many gateways have a vote, and `weft status` says when fewer are members.
 
 **Cost.** `system.nodes` gains the column `gateway_seats`. `weft status` exits with 1 until the gateway is replaced.
+
+**Second look.** By reading the change, the seats are counted from the voters, so a vacancy shows until it is filled. Nothing was found.

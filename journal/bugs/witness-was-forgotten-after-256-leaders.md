@@ -13,3 +13,5 @@
 **Fix.** A leader forgets old marks only once it has heard every worker that is a member. A node that the old disks do not know as a member is still judged by the last 256 only, since no catalog can wait for nodes that it has never heard of.
 
 **Cost.** While a worker is down and has not been drained or replaced, the catalog grows by one small key for each leader.
+
+**Second look.** By reading, a worker counts as heard only after its sighting was judged, and one that is down holds every mark. Nothing was found.

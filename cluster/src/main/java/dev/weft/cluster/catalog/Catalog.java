@@ -116,6 +116,11 @@ public interface Catalog {
         return 0;
     }
 
+    /** Whether this gateway is part of the way through catching up, so that a recovery would go on from before that. */
+    default boolean isCatchingUp() {
+        return false;
+    }
+
     /** On the leader, a number that changes whenever another gateway's copy has grown, whatever else is heard of it. */
     default long progressOf(Address gateway) {
         return 0;

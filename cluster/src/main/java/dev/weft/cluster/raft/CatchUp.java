@@ -66,7 +66,8 @@ final class CatchUp {
      * @param end where the message ends
      * @param divisible whether a crash could leave only a part of it
      */
-    void beforeWriting(LogPosition last, LogPosition confirmed, LogPosition end, boolean divisible, LogPosition abreast) throws IOException {
+    void beforeWriting(LogPosition last, LogPosition confirmed, LogPosition end, boolean divisible, LogPosition abreast)
+            throws IOException {
         if (isUnfinished(last)) {
             if (!goal.reaches(abreast)) {
                 folder.setCatchUpGoal(abreast);

@@ -455,6 +455,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        return replica().isPartWayThroughCatchUp();
+    }
+
+    @Override
     public long progressOf(Address gateway) {
         return replica().acknowledgedBy(gateway);
     }

@@ -97,7 +97,8 @@ final class RejoinRule {
         }
         boolean founded = !newest.last().equals(LogPosition.NONE)
                 || all.stream().anyMatch(one -> !one.clusterId().isEmpty());
-        // Founders may have voted and yet have no entry. But a commit is in most logs, so after one no term is an excuse.
+        // Founders may have voted and yet have no entry. But a commit is in most logs, so after one no term is an
+        // excuse.
         boolean committed = all.stream()
                 .anyMatch(one -> !one.clusterId().isEmpty() || !one.confirmed().equals(LogPosition.NONE));
         long lostDisks = heard.stream()

@@ -113,7 +113,19 @@ final class ClonedGatewayTest {
         if (endpoint.equals(ReplicaStatus.ASK.name())) {
             LogPosition none = LogPosition.NONE;
             return Json.toBytes(new ReplicaStatus(
-                    forgetful, "", Set.copyOf(addresses), 0, none, none, none, false, false, false, true, false, false));
+                    forgetful,
+                    "",
+                    Set.copyOf(addresses),
+                    0,
+                    none,
+                    none,
+                    none,
+                    false,
+                    false,
+                    false,
+                    true,
+                    false,
+                    false));
         }
         if (endpoint.equals(RatisTransport.VOTE.name())) {
             var vote = RequestVoteRequestProto.parseFrom(request);

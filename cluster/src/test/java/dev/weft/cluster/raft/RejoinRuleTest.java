@@ -182,7 +182,19 @@ final class RejoinRuleTest {
 
         private ReplicaStatus build(LogPosition goal, boolean forced, boolean caughtUp, boolean leader) {
             return new ReplicaStatus(
-                    gateway(number), clusterId, FIVE, term, last, LogPosition.NONE, goal, false, false, forced, caughtUp, false, leader);
+                    gateway(number),
+                    clusterId,
+                    FIVE,
+                    term,
+                    last,
+                    LogPosition.NONE,
+                    goal,
+                    false,
+                    false,
+                    forced,
+                    caughtUp,
+                    false,
+                    leader);
         }
     }
 }

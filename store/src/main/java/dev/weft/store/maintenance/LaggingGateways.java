@@ -48,11 +48,12 @@ final class LaggingGateways {
 
     static void serve(ClusterNode cluster) {
         Catalog catalog = cluster.catalog();
-        cluster.rpc()
-                .handle(
-                        HAS_REACHED,
-                        revision -> catalog.latest().revision() >= revision
-                                || catalog.snapshot().revision() >= revision);
+        cluster.rpc().handle(HAS_REACHED, revision -> {
+            boolean reached = catalog.latest().revision() >= revision
+                    || catalog.snapshot().revision() >= revision;
+            // The order matters: a catch-up that begins after this keeps a catalog that has the revision.
+            return reached && !catalog.isCatchingUp();
+        });
     }
 
     /** The last lease whose files must be kept even if the snapshot does not name them, or zero if there is none. */

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -483,6 +484,25 @@ final class StoreNodeTest {
 
         assertThat(copiesOf(earlier)).hasSize(2);
         assertThat(copiesOf(later)).isEmpty();
+    }
+
+    /** The gateway has passed the round's revision, but the leader is further on still. */
+    @Test
+    void aGatewayKeepsTheFilesOfTheCatalogThatItWouldGoBackToUntilItHasCaughtUp() throws IOException {
+        start(2);
+        FileRef earlier = commit("earlier", CopyPlacement.table());
+        ClusterNode gateway = cluster.start(new Member(
+                "behind", new Address("127.0.0.1", 9), "behind", "default", true, false, 1, 1, Member.State.ACTIVE));
+        AtomicBoolean catchingUp = new AtomicBoolean(true);
+        Catalog behind = overriding(Catalog.class, gateway.catalog(), "isCatchingUp", catchingUp::get);
+        nodes.add(open(overriding(ClusterNode.class, gateway, "catalog", () -> behind)));
+        drop("earlier");
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(copiesOf(earlier)).hasSize(2);
+
+        catchingUp.set(false);
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(copiesOf(earlier)).isEmpty();
     }
 
     @Test

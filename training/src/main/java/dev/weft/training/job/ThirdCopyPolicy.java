@@ -120,7 +120,8 @@ final class ThirdCopyPolicy {
     }
 
     private Exposure follow(Exposure before, Model model, List<Version> versions) {
-        Optional<Version> lastSafe = versions.reversed().stream().filter(Version::isSafe).findFirst();
+        Optional<Version> lastSafe =
+                versions.reversed().stream().filter(Version::isSafe).findFirst();
         long safe = lastSafe.map(Version::number).orElse(-1L);
         // The first version that lacked a third copy may not be kept any more, but it came no earlier than this.
         Instant exposed = lastSafe.map(Version::committedAt).orElse(model.createdAt());

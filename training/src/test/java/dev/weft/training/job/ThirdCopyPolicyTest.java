@@ -108,7 +108,15 @@ final class ThirdCopyPolicyTest implements Clock {
             return new VersionEdit(Transaction.on(snapshot), MODEL)
                     .append(
                             new TrainingRecipe(latest, MODEL, new FrozenQuery(QUERY, "", List.of(), List.of(), 0)),
-                            new Version(latest + 1, Instant.EPOCH.plusNanos(now), "bits", copies, 4, Optional.empty(), latest, FILE))
+                            new Version(
+                                    latest + 1,
+                                    Instant.EPOCH.plusNanos(now),
+                                    "bits",
+                                    copies,
+                                    4,
+                                    Optional.empty(),
+                                    latest,
+                                    FILE))
                     .apply()
                     .build();
         });

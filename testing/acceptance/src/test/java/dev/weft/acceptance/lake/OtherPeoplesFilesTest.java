@@ -853,7 +853,9 @@ final class OtherPeoplesFilesTest {
             }
             Files.delete(lake.folder().resolve("t/metadata/version-hint.text"));
 
-            assertThat(lake.session().column("TABLE t")).as("the committed rows").containsExactly(1);
+            assertThat(lake.session().column("TABLE t"))
+                    .as("the committed rows")
+                    .containsExactly(1);
         }
     }
 

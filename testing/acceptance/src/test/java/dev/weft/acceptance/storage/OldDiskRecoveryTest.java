@@ -25,8 +25,11 @@ final class OldDiskRecoveryTest extends RecoverableCluster {
                 return true;
             }
         });
-        await("the third gateway", () -> node(2).cluster().catalog().snapshot().get("file").isPresent());
-        FileRef file = node(2).cluster().catalog().latest().get("file", FileRef.class).orElseThrow();
+        await(
+                "the third gateway",
+                () -> node(2).cluster().catalog().snapshot().get("file").isPresent());
+        FileRef file =
+                node(2).cluster().catalog().latest().get("file", FileRef.class).orElseThrow();
         stop(2);
         Path oldDisk = backUp(2);
         launch(2);

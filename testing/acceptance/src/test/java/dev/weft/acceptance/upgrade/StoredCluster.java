@@ -81,8 +81,10 @@ final class StoredCluster implements AutoCloseable {
             // Frequent images put both of the catalog's formats, the image and the log, into a small fixture.
             // Its versions are long overdue for a third copy, which would change those that are kept at any moment.
             builder.environment()
-                    .put("WEFT_JAVA_OPTS", "-Dweft.catalog.entries-per-image=64 -Dweft.safekeeping-seconds=%d -Djdk.net.hosts.file=%s"
-.formatted(Duration.ofDays(40 * 365).toSeconds(), hosts));
+                    .put(
+                            "WEFT_JAVA_OPTS",
+                            "-Dweft.catalog.entries-per-image=64 -Dweft.safekeeping-seconds=%d -Djdk.net.hosts.file=%s"
+                                    .formatted(Duration.ofDays(40 * 365).toSeconds(), hosts));
             nodes.add(builder.redirectErrorStream(true)
                     .redirectOutput(output(node).toFile())
                     .start());
