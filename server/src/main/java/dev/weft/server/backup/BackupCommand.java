@@ -99,6 +99,7 @@ public final class BackupCommand implements Callable<Integer> {
     /**
      * Leaves a lost version out of the backup, unless the earlier backup has it. That is then its last copy, and it
      * stays. Having its manifest is not enough, since one that only fills a gap in a history comes without the weights.
+     * It may have the version in other files, from before its third copy.
      */
     private static BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<Index> earlier) {
         List<FileRef> roots =
@@ -106,8 +107,12 @@ public final class BackupCommand implements Callable<Integer> {
         if (earlier.filter(index -> index.listing().roots().containsAll(roots)).isPresent()) {
             return listing;
         }
-        System.err.printf("The backup leaves out an old version of model '%s'. %s.%n", lost.model(), lost.loss());
-        return listing.without(lost.key());
+        return earlier.flatMap(index -> listing.withVersionOf(index.listing(), lost.key()))
+                .orElseGet(() -> {
+                    System.err.printf(
+                            "The backup leaves out an old version of model '%s'. %s.%n", lost.model(), lost.loss());
+                    return listing.without(lost.key());
+                });
     }
 
     /** The lost files of models' histories, except those of which the earlier backup has the last copy. */

@@ -311,6 +311,33 @@ final class LostDisksTest {
         }
     }
 
+    /** A tag gets the checkpoint its third copy, and so other files, at a moment of the test's choosing. */
+    @Test
+    void aLostVersionStaysInABackupFromBeforeItsThirdCopy(@TempDir Path backup) throws IOException {
+        sql.execute("CREATE MODEL copied WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 30) AS TABLE numbers");
+        try {
+            sql.execute("TRAIN MODEL copied TO VERSION 20 WITH (commit_every = 1)");
+            awaitSafe("copied");
+            long version = sql.longValue("SELECT min(version) FROM copied.versions WHERE min_copies = 2");
+            List<String> backedUp = files("copied", "version = " + version);
+            cluster.weft("backup", backup.toString()).orThrow();
+            sql.execute("ALTER MODEL copied SET TAG wanted TO VERSION " + version);
+            Await.until(
+                    "the checkpoint has three copies",
+                    () -> sql.longValue("SELECT min_copies FROM copied.versions WHERE version = " + version) == 3);
+            sql.execute("ALTER MODEL copied DROP TAG wanted");
+            lose("copied", version);
+
+            assertThat(cluster.weft("backup", backup.toString()).orThrow().err())
+                    .doesNotContain("model 'copied'");
+            assertThat(backedUp)
+                    .isNotEmpty()
+                    .allSatisfy(file -> assertThat(backup.resolve("files").resolve(file)).exists());
+        } finally {
+            sql.execute("DROP MODEL copied");
+        }
+    }
+
     @Test
     void taggedVersionsAndTheEndsOfJobsGetTheThirdCopyToo() {
         sql.execute("CREATE MODEL lasting WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 4) AS TABLE numbers");

@@ -13,6 +13,7 @@ import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -102,6 +103,28 @@ public record BackupListing(
                 takenAt,
                 records.stream().filter(record -> !record.key().equals(key)).toList(),
                 copies);
+    }
+
+    /** These records with an earlier backup's of one version, if it has that very version, in whichever files. */
+    public Optional<BackupListing> withVersionOf(BackupListing earlier, String key) {
+        Put own = find(key).orElseThrow();
+        return earlier.find(key)
+                .filter(saved -> isSameVersion(own, saved))
+                .map(saved -> records.stream()
+                        .map(record -> record == own ? saved : record)
+                        .toList())
+                .map(changed -> new BackupListing(cluster, revision, takenAt, changed, copies));
+    }
+
+    private Optional<Put> find(String key) {
+        return records.stream().filter(record -> record.key().equals(key)).findFirst();
+    }
+
+    private static boolean isSameVersion(Put one, Put other) {
+        Version first = Json.read(one.json(), Version.class);
+        Version second = Json.read(other.json(), Version.class);
+        return first.fingerprint().equals(second.fingerprint())
+                && first.committedAt().equals(second.committedAt());
     }
 
     public String summary() {
