@@ -52,8 +52,9 @@ public final class Minimization {
      *
      * @param patterns its brackets after the iteration's, as in {@code [l:1...3]}
      * @param indices what refers to one of them, as in {@code [l]}
+     * @param keyed whether they have a row for each key, which other tables of their family need not
      */
-    private record Trained(TextPosition position, String family, String patterns, String indices) {}
+    private record Trained(TextPosition position, String family, String patterns, String indices, boolean keyed) {}
 
     private final ProgramText program;
     private final ProgramText.Minimize clause;
@@ -142,7 +143,7 @@ public final class Minimization {
             trained.forEach(this::provisionalState);
         }
         if (options.clipNorm() > 0) {
-            if (trained.stream().allMatch(tables -> isKeyed(tables.family()))) {
+            if (trained.stream().allMatch(Trained::keyed)) {
                 throw trained.getFirst()
                         .position()
                         .error("clipping needs the gradient of some table that has no key_space rows");
@@ -195,17 +196,17 @@ public final class Minimization {
                 .anyMatch(other -> other != name && other.family().equals(family))) {
             throw position.error(family + " is named twice after OVER");
         }
-        List<IndexedName> heads = program.definitions().stream()
-                .map(RecursiveDefinition::head)
-                .filter(head -> head.family().equals(family))
+        List<RecursiveDefinition> definitions = program.definitions().stream()
+                .filter(definition -> definition.head().family().equals(family))
                 .toList();
-        if (heads.isEmpty()) {
+        if (definitions.isEmpty()) {
             throw position.error("MINIMIZE needs the initial value of " + family + ": define " + family + "[0]");
         }
-        return heads.stream().map(head -> trained(position, head));
+        return definitions.stream().map(definition -> trained(position, definition));
     }
 
-    private Trained trained(TextPosition position, IndexedName head) {
+    private Trained trained(TextPosition position, RecursiveDefinition definition) {
+        IndexedName head = definition.head();
         List<IndexBracket> brackets = head.brackets();
         if (brackets.isEmpty()
                 || !(brackets.getFirst() instanceof IndexBracket.Single(var _, LongLiteral first))
@@ -229,7 +230,8 @@ public final class Minimization {
                 indices.append(bracket);
             }
         }
-        return new Trained(position, head.family(), patterns.toString(), indices.toString());
+        boolean keyed = KEY_SPACE.matcher(definition.text()).find();
+        return new Trained(position, head.family(), patterns.toString(), indices.toString(), keyed);
     }
 
     /** Defines the gradients' norm and their clipping, as PyTorch's {@code clip_grad_norm_} does. */
@@ -237,7 +239,7 @@ public final class Minimization {
         // Keyed tables are left out of the norm. Theirs would need a sum over all their owners before any owner could
         // update.
         String squares = trained.stream()
-                .filter(tables -> !isKeyed(tables.family()))
+                .filter(tables -> !tables.keyed())
                 .map(tables ->
                         fill(tables, "        SELECT sum(total(m * m)) AS m FROM " + gradientOfStep(tables) + "[$I]$P"))
                 .collect(Collectors.joining(" UNION ALL\n"));
@@ -249,13 +251,6 @@ public final class Minimization {
                 trained.getFirst(),
                 "gradient_scale[$I:1...] AS (SELECT minimum(1, %s / (m + 1e-6)) AS m FROM gradient_norm[$I])",
                 options.clipNorm());
-    }
-
-    private boolean isKeyed(String family) {
-        Cancellation.pass();
-        return program.definitions().stream()
-                .anyMatch(definition -> definition.head().family().equals(family)
-                        && KEY_SPACE.matcher(definition.text()).find());
     }
 
     private void update(Trained tables) {
@@ -321,7 +316,7 @@ public final class Minimization {
     }
 
     private void provisionalState(Trained tables) {
-        if (isKeyed(tables.family())) {
+        if (tables.keyed()) {
             throw tables.position().error("the provisional update cannot train a table that has key_space rows");
         }
         define(tables, "$W_pending[0]$P AS (zeros_like($W[0]$X))");

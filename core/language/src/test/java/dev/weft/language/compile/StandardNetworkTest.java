@@ -3,6 +3,7 @@ package dev.weft.language.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,25 @@ final class StandardNetworkTest {
                 .forEach((slot, expected) -> Run.assertClose(slot, twice.state().get(slot), expected, 1e-5));
         theDerivedStepsPrintAsJoinsThatTrainToTheSameBits(options);
         everyIterationIsOneStepWithoutTransposes(options);
+    }
+
+    @Test
+    void aDenseTableCountsTowardsTheClippedNormBesideAKeyedOneOfItsFamily() {
+        var inputs = new ExtraInputs(List.of(new ExtraInputs.Keys(Optional.empty(), 10)), List.of());
+        String derived = ProgramCompiler.derived(
+                """
+                w[0][1] AS (random_blocks(key_space, 4, stream => 1)),
+                w[0][2] AS (random_blocks(4, 1, stream => 2)),
+                b[0] AS (zero_blocks(1, 1)),
+                cost[i:1...] AS (mean(pow(matmul(matmul(keys[i][1], w[i-1][1]), w[i-1][2]) + b[i-1] - labels[i], 2)))
+                MINIMIZE cost[i] OVER w, b""",
+                new Signature(ROWS, FEATURES, 1, 0, Map.of("learning_rate", 0.1), inputs),
+                new Optimization(Optimizer.SGD, 0, 1, Optimization.RateSchedule.CONSTANT));
+
+        assertThat(derived.lines().filter(line -> line.contains("sum(total(m * m))")))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("w_gradient[i][2]"),
+                        line -> assertThat(line).contains("b_gradient[i]"));
     }
 
     private static Options provisional(Optimization optimization) {
