@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
  *
  * <p>The line is only as long as the slots can serve in a few seconds, judging by how long they have lately been held.
  * When it is too long, the user with the most tickets loses their newest, so a crowd does not push out a modest user.
+ * Users may come in groups, and that user is then one of the group with the most tickets.
  */
 public final class FairQueue {
     private static final double LINE_NANOS = 4e9;
@@ -57,13 +59,15 @@ public final class FairQueue {
 
     private static final class User {
         final String name;
+        final String group;
         final Deque<Ticket> waiting = new ArrayDeque<>();
         int running;
         long lastServed;
         long lastJoined;
 
-        User(String name, long lastServed) {
+        User(String name, String group, long lastServed) {
             this.name = name;
+            this.group = group;
             this.lastServed = lastServed;
         }
 
@@ -98,9 +102,14 @@ public final class FairQueue {
     }
 
     /** Takes a ticket. If the line has no room, its {@link Ticket#turn} has already completed with false. */
-    public synchronized Ticket join(String name) {
+    public Ticket join(String name) {
+        return join(name, name);
+    }
+
+    /** Takes a ticket for one of a group of users, who together push out nobody outside it that has fewer tickets. */
+    public synchronized Ticket join(String name, String group) {
         // A newcomer goes before those who have just been served, but no further, or a crowd would starve them.
-        User user = users.computeIfAbsent(name, _ -> new User(name, turns - limits.slots()));
+        User user = users.computeIfAbsent(name, _ -> new User(name, group, turns - limits.slots()));
         Ticket ticket = new Ticket(user);
         user.waiting.add(ticket);
         user.lastJoined = ++joins;
@@ -184,9 +193,13 @@ public final class FairQueue {
     }
 
     private Optional<User> greediest() {
+        Map<String, Integer> ticketsOfGroups = new HashMap<>();
+        users.values().forEach(user -> ticketsOfGroups.merge(user.group, user.tickets(), Integer::sum));
         return users.values().stream()
                 .filter(user -> !user.waiting.isEmpty() && !privileged.test(user.name))
-                .max(Comparator.comparingInt(User::tickets).thenComparingLong(user -> user.lastJoined));
+                .max(Comparator.<User>comparingInt(user -> ticketsOfGroups.get(user.group))
+                        .thenComparingInt(User::tickets)
+                        .thenComparingLong(user -> user.lastJoined));
     }
 
     private void removeFromLine(Ticket ticket) {

@@ -34,6 +34,7 @@ import java.util.function.Supplier;
  * <p>Comparing an offer with a remembered password is free, so a guesser must not get that for each guess. It is done out
  * of turn only for a connection or an address that has given the right password, and one wrong offer ends that. All else
  * waits in a line, where those who have been wrong count as one greedy user for each address, and the others go ahead.
+ * A full line turns away a client of the address that has most places in it.
  */
 public final class Logins {
     private static final int REMEMBERED_MAX = 100_000;
@@ -119,13 +120,13 @@ public final class Logins {
         Optional<Account> account = Accounts.find(snapshot, user, Account.Kind.USER);
         PasswordHash stored = account.flatMap(Account::password).orElseGet(PasswordHash::decoy);
         if (account.isEmpty()) {
-            return inTurn(client.address(), () -> stored.matches(password));
+            return inTurn(client.address(), client.address(), () -> stored.matches(password));
         }
         var claim = new Claim(client, new Credential(user, stored));
         HashCode offered = quickHash.hashString(password, UTF_8);
         boolean right = isTrusted(claim, offered)
                 || isTrusted(claim.ofAddress(), offered)
-                || inTurn(partyOf(claim), () -> {
+                || inTurn(partyOf(claim), client.address(), () -> {
                     // Many connections of one user arrive together, and only the first need hash.
                     boolean matches = offered.equals(verified.getIfPresent(claim.credential()))
                             || (account.get().password().isEmpty() && isFirstPassword(password))
@@ -185,12 +186,12 @@ public final class Logins {
             return sql;
         }
         return password.map(clear -> sql.substring(0, clear.start()) + " HASH '"
-                        + inTurn(user, clear::hash).text() + "'" + sql.substring(clear.end()))
+                        + inTurn(user, user, clear::hash).text() + "'" + sql.substring(clear.end()))
                 .orElse(sql);
     }
 
-    private <T> T inTurn(String party, Supplier<T> slow) {
-        FairQueue.Ticket ticket = hashing.join(party);
+    private <T> T inTurn(String party, String group, Supplier<T> slow) {
+        FairQueue.Ticket ticket = hashing.join(party, group);
         try {
             if (!ticket.turn().join()) {
                 throw new Busy();

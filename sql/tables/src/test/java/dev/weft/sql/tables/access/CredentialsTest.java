@@ -23,6 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -204,6 +205,57 @@ final class CredentialsTest {
                 assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
             } finally {
                 line.leave(hashing);
+            }
+        }
+    }
+
+    @Test
+    void guessesAtManyNamesTurnAwayNobodyAtAnotherAddress() throws Exception {
+        assertThat(signInBesideGuessesAtFiveNames(new Logins.Client("elsewhere", "1")))
+                .isEqualTo(SignIn.CONFIRMED);
+    }
+
+    @Test
+    @KnownBug(value = "guesser-at-a-users-address-turns-her-away", failsWith = "Too many users are signing in")
+    void norDoTheyAtTheGuessersOwn() throws Exception {
+        assertThat(signInBesideGuessesAtFiveNames(newConnection())).isEqualTo(SignIn.CONFIRMED);
+    }
+
+    /** The line has four places, and stands still until one of the five who want them has been turned away. */
+    private static SignIn signInBesideGuessesAtFiveNames(Logins.Client hers) throws Exception {
+        Catalog catalog = new MemoryCatalog();
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", CHEAP));
+            IntStream.range(0, 5).forEach(user -> Accounts.create(change, Account.user("user" + user, CHEAP)));
+            return change.build();
+        });
+        var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
+        Logins logins = new Logins(catalog, SECRET, line);
+        FairQueue.Ticket hashing = line.join("another");
+
+        var turnedAway = new Semaphore(0);
+        try (ExecutorService clients = Executors.newCachedThreadPool()) {
+            for (int user = 0; user < 5; user++) {
+                String name = "user" + user;
+                clients.submit(() -> {
+                    try {
+                        logins.verify(name, "a guess", newConnection());
+                    } finally {
+                        turnedAway.release();
+                    }
+                });
+            }
+            turnedAway.acquire();
+            clients.submit(() -> {
+                turnedAway.acquire();
+                line.leave(hashing);
+                return null;
+            });
+            try {
+                return logins.verify("ann", "open sésame", hers);
+            } finally {
+                turnedAway.release();
             }
         }
     }
