@@ -3,7 +3,9 @@ package dev.weft.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.membership.Membership.Change;
+import dev.weft.knownbugs.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,24 @@ final class FailureDetectorTest {
         assertThat(passSeconds(4)).isEmpty();
         assertThat(passSeconds(10)).containsExactly(DOWN);
         assertThat(detector.heard(report("first boot"))).containsExactly(UP);
+    }
+
+    @Test
+    void aMemberIsDownAfterFourAndAHalfSecondsOfSilence() {
+        assertThat(passSeconds(4)).isEmpty();
+        assertThat(detector.tick(Duration.ofMillis(500))).isEmpty();
+        assertThat(detector.tick(Duration.ofMillis(1))).containsExactly(DOWN);
+    }
+
+    @Test
+    @KnownBug(value = "flapping-node-holds-up-reads", failsWith = "a member that was heard only every four seconds")
+    void aMemberThatKeepsFallingSilentIsTakenForDown() {
+        List<Change> changes = new ArrayList<>();
+        for (int spell = 0; spell < 15; spell++) {
+            changes.addAll(passSeconds(4));
+            changes.addAll(detector.heard(report("first boot")));
+        }
+        assertThat(changes).as("a member that was heard only every four seconds").contains(DOWN);
     }
 
     @Test

@@ -28,6 +28,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +178,20 @@ final class EncryptedLinkTest {
     void aCertificateOfAnotherClusterIsRefused() {
         var foreign = new LinkTls(Secret.of("the secret of quite another cluster, too"), "sender");
         assertThatThrownBy(() -> connect(foreign, "sender")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void anOlderVersionOfTlsIsRefused() throws Exception {
+        SSLEngine older = SSLContext.getDefault().createSSLEngine();
+        older.setUseClientMode(true);
+        older.setEnabledProtocols(new String[] {"TLSv1.2"});
+        inBackground(() -> {
+            new TlsChannel(near, older).shakeHands();
+            return null;
+        });
+        assertThatThrownBy(() -> RECEIVER.open(far, false, "sender"))
+                .isInstanceOf(SSLException.class)
+                .hasMessageContaining("TLSv1.2");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,20 @@ final class TokenBucketQuotaTest {
     @Test
     void whateverElseKeepsTheNodeBusyClientsKeepAQuarterOfTheirShare() {
         assertThat(shareOfLongWorkBeside(() -> {})).isBetween(0.045, 0.06);
+    }
+
+    @Test
+    @KnownBug(value = "collections-that-clients-cause-slow-a-job", failsWith = "the share that training loses")
+    void aQueryThatKeepsTheCollectorBusyTakesAtMostAQuarterInAll() {
+        long collectingNanos = 9 * STEP_NANOS;
+        for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
+            if (takesTurn(false)) {
+                cpuNanos += collectingNanos;
+                now += collectingNanos;
+            }
+        }
+
+        assertThat((double) cpuNanos / now).as("the share that training loses").isLessThan(0.26);
     }
 
     @Test
