@@ -71,6 +71,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [The bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test |
 | [The promises](promises.md) | The frozen list of what Weft promises |
+| [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |
 | [Checking them again](promise-checks.md) | Every check of that list since the bugs were fixed |
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |

@@ -77,12 +77,12 @@ Two attacks missed a target:
 
 | Seed | Wait | Cause |
 |---|---|---|
-| 81516 | 39.8 s without a commit | The attack was on the leading gateway, whose heap stayed nearly full, so that it spent 15 s of 50 collecting. Meanwhile a stranger's job (`BAGS_OF_KEYS`) trained on two of the four nodes, which have one thread each. The checker's job went on at about 4 s an iteration, commits every tenth, and was fast again as soon as the stranger's job had ended |
+| 81516 | 39.8 s without a commit | The attack was on the leading gateway, whose heap stayed nearly full, so that it spent 15 s of 50 collecting. Meanwhile a stranger's job (`BAGS_OF_KEYS`) trained on two of the four nodes, which have one thread each. The checker's job went on at about 4 s an iteration, commits every tenth, and was fast again as soon as the stranger's job had ended. [The bug is open](bugs/collections-that-clients-cause-slow-a-job.md) |
 | 81512 | 14.6 s without a read | The attack began 7 s after another gateway had begun to serve again. There one read took 28 s, and a full collection 1.8 s. Not traced beyond that |
 
 **Guarded runs.** The administrator's `CREATE USER` took 1 to 5 s, and once 20 s during an attack; it never failed. No leader changed during an attack. That was partly luck: in each run a follower stood still for a full collection of over 2 s, after which a leader steps down.
 During and after attacks, 239 statements of visitors ended only after two minutes of retries, and others waited nearly as long to be told that their password was wrong. The checker's visitors send a password that was taken away every 2 s, and on these cores a hash took about as long, so they seem to have filled
-[the line of sign-ins](../docs/security.md) themselves. Three times a stranger's statement with a right password got HTTP 503 from that line too. Neither was traced further.
+[the line of sign-ins](../docs/security.md) themselves. Three times a stranger's statement with a right password got HTTP 503 from that line too. That led to [one fix](bugs/guesses-at-many-names-turned-away-other-addresses.md), and to a wider case of [an open bug](bugs/guesser-at-a-users-address-turns-her-away.md).
 
 **The logs.** No gateway put the catalog in doubt, through three old disks (two of them a gateway's), five recoveries, three flipped catalogs and three losses of all power. No run put most gateways on old disks, so no doubt was due.
 The logs showed one small bug: [an ended query was stopped while it wound itself up](bugs/ended-query-was-stopped-while-it-wound-up.md). The clients' errors showed none.
@@ -96,4 +96,6 @@ A second, short run (seed 81518), on cores that were no longer quiet, killed the
 A run of the suite on 4af8a2e4 was stopped after half an hour, at a load of 250 on 18 cores. By then `PromisesTest` had broken `RECOVERS` before any fault, because a forced collection deposed the leader.
 [That collection was taken out again](bugs/resident-memory-creeps-through-a-night.md). The other failure was [the test of a taken port](testing.md#tests-that-failed-only-now-and-then).
 
-Of the outside check's 162 reproductions, 55 were run again while this batch was made, each beside the fix nearest to it. All of those held, six of them only at a second try, after their ports had been taken. All 162 were last run together on f3b74ef.
+Of the outside check's 162 reproductions, 55 were run again while this batch was made, each beside the fix nearest to it. All of those held, six of them only at a second try, after their ports had been taken.
+
+On a77b0936 all 162 reproductions ran once, 14 at a time. 161 hold, none is undecided, and H4, [a restart while a gateway is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md), is broken.

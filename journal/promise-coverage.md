@@ -13,11 +13,11 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P39 | The scripts `tables/assignments.sql` and, for the fields of rows, `answers/views.sql` | |
 | P50 | `FeedFaultsTest.aModelTooLargeToCacheIsScoredByItsHoldersWithTheSameBitsEvenWhenOneIsDead` | |
 | P52 | `ExchangeTest`, against ONNX Runtime | No file near 2 GB |
-| P53 | `SameBitsTest` pins the kernels' bits; `MatrixFunctionsTest` and the script `matrices.sql` check small values | No test compares the bits of a function in a query with those in training. Only x86 processors |
+| P53 | `SameBitsTest` pins the kernels' bits; `MatrixFunctionsTest` checks small values, and the script `matrices.sql` compares a query's bits with training's | Only x86 processors |
 | P59 | `JobEndingTest`, on a simulated clock; `ModelStatementsTest.aTimedRunEndsByItself`, `StuckWorkTest.anIntervalEndsAJobWhoseScanNeverEndsAndCancelsTheScan` | On real processes the tests see that the job ends, and not when |
 | P61 | `JobStateMachineTest.afterAnyFaultsEachMultipleAndTheEndAreCommittedOnce` | The nodes are simulated |
 | P62 | The scripts `models/refusals.sql` and `models/own-programs.sql` | |
-| P63 | `SamplingTest.aRunSeesOneSnapshotAndTheNextRunSeesAppends`; the rule `SAME_BITS`, while rows are appended to the source | Only appends, and no `DELETE` or `UPDATE` |
+| P63 | `SamplingTest.aRunSeesOneSnapshotAndTheNextRunSeesAppends`, `SamplingTest.aRunKeepsTheRowsThatAreDeletedOrUpdatedAfterItsStart`; the rule `SAME_BITS`, while rows are appended to the source | Under faults, only appends |
 | P65 | The script `feed/repeatable-sources.sql`, `EqualValuesTest` | |
 | P66 | The script `feed/encoding.sql`, `SourceSettingsTest` | |
 | P67 | `HoldoutTest`, the script `feed/repeated-rows.sql` | |
@@ -37,7 +37,7 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P96 | The faults `recover` and `recover-behind`; `RecoveryTest`, `CatalogRecoveryTest` | |
 | P97 | `StartingTest`, `RunningClusterTest`, `IdentityTest` | |
 | P98 | The fault `clock-jump`; `TrainingSimulationTest`, whose clocks jump by up to a minute | No test in the suite moves a real process's clock |
-| P100 | `FailureDetectorTest` | It counts ticks, and shows only that silence is noticed after more than 4 s and within 14 s. Neither the 1 s nor the 4.5 s is timed on real processes |
+| P100 | `FailureDetectorTest` | It counts ticks, up to the 4.5 s. Neither the 1 s nor the 4.5 s is timed on real processes |
 | P101 | `TroubledNodesTest`, `OperatorTest`, `UnattendedTest.aGatewayWithoutAMajorityIsAliveButNotReady` | Only a few of the metrics are compared with the truth |
 | P102 | `LoadTest`, `UploadsFuzzTest` | No node fails during these loads; `weft faults --chores` does that, with small CSV files |
 | P103 | `UnloadTest`, `RoundTripTest` | |
@@ -46,11 +46,11 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P106 | `AttachedCatalogsTest`, `OtherPeoplesFilesTest`; for `read_only` and `DROP CATALOG`, `GuardedClusterTest.anAttachedCatalogIsOpenedByGrants` | No Hive metastore, and no Glue |
 | P107 | `SilentGatewayTest` | That the gateway frees what was held was [seen by hand](silent-gateways.md#what-was-seen) |
 | P108 | The script `generators.sql` | It pins some rows and counts, on one cluster |
-| P109 | `GuardedClusterTest`, `NodeOptionsTest`, `EncryptedLinkTest` | No test offers an older version of TLS |
+| P109 | `GuardedClusterTest`, `NodeOptionsTest`, `EncryptedLinkTest` | An older version of TLS is offered only on the links for calls and blocks |
 | P110 | The rule `GRANTS_HOLD`, with `--guarded`; `GuardedClusterTest`, `RightsTest` | |
 | P111 | `GuardedClusterTest.notEvenAnAdministratorReachesANodesFiles`, `OtherPeoplesFilesTest.noLinkLeadsOutOfACatalog`, `RightsTest` | |
 | P112 | `HiddenRowsTest`, `GuardedClusterTest` | Timing is not hidden |
-| P113 | `GuardedClusterTest.passwordsAreNowhereInTheClear`, `RightsTest.noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten`, `AttachedCatalogsTest.credentialsAreNowhereToBeSeen` | None of them makes a backup and searches it |
+| P113 | `GuardedClusterTest.passwordsAreNowhereInTheClear`, `RightsTest.noPasswordOrKeyIsRecordedHoweverItsStatementIsWritten`, `AttachedCatalogsTest.credentialsAreNowhereToBeSeen`; for a backup, `RightsTest.aRestoreLeavesEveryoneTheRightsThatTheyHad` | A backup is searched for a password, but not for a catalog's key |
 | P114 | `TrustingClusterTest`, `AuditLimitsTest`, `TroubledNodesTest.theAuditLogOutlivesItsGatewaysProcessAndDisk` | |
 | P115 | `TrustingClusterTest.aRequestForAForeignNameIsRefused` | It sends foreign `Host` headers, and uses no browser |
 | P116 | `SharingTest`, `FairQueueTest` | |

@@ -81,7 +81,8 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `StoreNodeTest`, disks that were replaced in turn and return together: the write must be readable once one stand-in folder is back, and not at once | **Weaker, and the old test is back** beside it, as a known bug. The old demand [cannot be met](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), but it is what was promised, so the test was not wrong. The new one stays, since it also demands that the folders are named, and that nothing is given up meanwhile |
 | `StoreNodeTest`, a collected file beside a lost manifest: the reader holds a pin that has lapsed, where it held none | **As strict.** Every real reader has a pin or a lease, and a new case covers the lease. The assertion is the same, and is made on two nodes. [The reason](bugs/collected-file-is-called-lost-beside-a-lost-manifest.md) is that a reader with no pin cannot be told from one whose file is truly lost |
 | `Disk.flipBits` no longer spares `identity.json` | **Stricter.** As many files are hit, out of as many, though the shuffle picks others for a given seed. And either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../docs/design-cluster.md#membership) by design. So did one whose format's digit was flipped to a higher one, which [is fixed](bugs/flipped-bit-passed-for-a-newer-format.md) |
-| The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | No rule changed, and before `--break-restores` that cluster was too small to make any. **Nobody but its author has checked this yet** |
+| The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | **As strict,** by a second reader of the record. No rule changed, and before `--break-restores` that cluster was too small to make any. The third copies of the cluster under test are judged as before |
+| The checker counts no wait for a commit between one job's last commit and the request for the next (b7d6e959) | **No verdict changes,** since recovery times fail no run. It leaves out only time in which no job had been asked for |
 
 The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.
 `tellsUnreachableFromLost` first runs a round of maintenance, and asserts the same: **as strict**. The store's simulation allows "lost" only while every holder is replaced, which is what the word means, and leaves dead disks out of its search for garbage

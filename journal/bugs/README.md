@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 349, 326 are fixed and 23 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 354, 329 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -166,6 +166,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
+| WRONG | [`clip_norm` left out a dense table if another of its family had a row for each key](dense-table-was-left-out-of-the-clipped-norm.md) |  | fixed |
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
 | WRONG | [A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | fixed |
 | WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
@@ -214,6 +215,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
+| LOSS | [A backup deleted the last copy of a lost version, if that had got its third copy since the backup before](backup-deleted-a-version-that-had-got-its-third-copy.md) |  | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
@@ -303,6 +305,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
 | PROMISE | [A guesser at a user's own address can have her new connections turned away](guesser-at-a-users-address-turns-her-away.md) |  | **open** |
+| PROMISE | [Wrong passwords for many users, from one address, turned away right ones from every other](guesses-at-many-names-turned-away-other-addresses.md) |  | fixed |
 | PROMISE | [Restoring a backup of an earlier release hides the inputs of its models that read a view](old-backups-change-who-sees-inputs.md) |  | **open** |
 | PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
@@ -333,6 +336,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
 | PROMISE | [A flipped bit in a message's header delivered a sound block to the wrong operation](damaged-header-misdirected-a-block.md) |  | fixed |
+| PROMISE | [A node that keeps falling silent for a few seconds holds up every query that uses it](flapping-node-holds-up-reads.md) |  | **open** |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
@@ -377,6 +381,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
+| PROMISE | [A client whose statements keep filling a node's heap takes more than the clients' share from a job](collections-that-clients-cause-slow-a-job.md) |  | **open** |
 | PROMISE | [A query that had ended was stopped once more while it wound itself up, and the node logged an error](ended-query-was-stopped-while-it-wound-up.md) |  | fixed |
 | PROMISE | [The memory of a node with a far-off clock was not watched](far-off-clock-hid-a-nodes-memory.md) |  | fixed |
 | PROMISE | [A long statement that had ended could hold its share of the gateway's memory for another half minute](forgotten-statements-held-memory-for-planning.md) |  | fixed |

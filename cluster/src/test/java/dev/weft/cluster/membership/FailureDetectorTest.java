@@ -47,7 +47,9 @@ final class FailureDetectorTest {
             changes.addAll(passSeconds(4));
             changes.addAll(detector.heard(report("first boot")));
         }
-        assertThat(changes).as("a member that was heard only every four seconds").contains(DOWN);
+        assertThat(changes)
+                .as("a member that was heard only every four seconds")
+                .contains(DOWN);
     }
 
     @Test

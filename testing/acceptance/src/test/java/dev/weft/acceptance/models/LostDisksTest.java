@@ -332,7 +332,8 @@ final class LostDisksTest {
                     .doesNotContain("model 'copied'");
             assertThat(backedUp)
                     .isNotEmpty()
-                    .allSatisfy(file -> assertThat(backup.resolve("files").resolve(file)).exists());
+                    .allSatisfy(file ->
+                            assertThat(backup.resolve("files").resolve(file)).exists());
         } finally {
             sql.execute("DROP MODEL copied");
         }
