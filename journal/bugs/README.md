@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 354, 329 are fixed and 25 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 365, 339 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -79,8 +79,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A rollback of an attached table by CALL was not counted as a commit](called-procedure-of-an-attached-catalog-was-no-commit.md) |  | fixed |
 | WRONG | [A write that was reported as cancelled, killed or timed out had sometimes taken effect](cancelled-write-took-effect.md) | J4 | fixed |
 | WRONG | [In a filter, CASE NULL WHEN IS DISTINCT FROM x took no branch](case-of-null-took-no-branch-in-a-filter.md) |  | fixed |
+| WRONG | [A cast of json_parse saw the text instead of the JSON](cast-of-parsed-json-saw-the-raw-text.md) |  | fixed |
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
+| WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
+| WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
 | WRONG | [IN missed equal values whose bits differ, and IN and ALL took NaN for a number](equal-values-in-lists.md) | D10 | fixed |
 | WRONG | [A join on timestamps with zones, or on doubles, lost rows and showed the other side's value](equal-values-stood-in-for-each-other.md) |  | fixed |
@@ -92,6 +95,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
 | WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
+| WRONG | [A quotient of decimals that was too large became another number](large-quotient-became-another-number.md) |  | fixed |
 | WRONG | [In a LEFT JOIN LATERAL, an outer column that the subquery repeated kept its value for a row without a match](lateral-join-repeated-an-outer-column-without-a-match.md) |  | fixed |
 | WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
 | WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
@@ -102,9 +106,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A window's range held the wrong rows near midnight, and beside a NaN](range-frame-missed-rows-near-midnight-or-nan.md) |  | fixed |
 | WRONG | [A right or full join with a LATERAL, an UNNEST or a JSON_TABLE repeated or lost rows](right-join-repeated-the-rows-of-a-lateral.md) |  | fixed |
 | WRONG | [Four or more sums of a CASE tested their conditions once for all equal values](row-of-sums-tested-its-conditions-once.md) |  | fixed |
+| WRONG | [The rows of ORDER BY with FETCH FIRST WITH TIES came unsorted](rows-with-ties-came-unsorted.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
+| WRONG | [Around a subquery with an OFFSET, FETCH FIRST WITH TIES gave other rows](ties-were-chosen-among-skipped-rows.md) |  | fixed |
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
+| WRONG | [A timestamp plus a very long interval wrapped round](timestamp-plus-a-long-interval-wrapped-round.md) |  | fixed |
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
@@ -115,14 +122,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
+| PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
+| PROMISE | [A window's range fails if it reaches beyond its key's type](range-frame-beyond-its-type-fails.md) |  | **open** |
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
+| PROMISE | [TRY let the overflow of a cast or a division through](try-let-an-overflow-through.md) |  | fixed |
 | PROMISE | [unregister_table failed in the catalog of a service](unregistering-from-a-catalog-service-failed.md) |  | fixed |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
+| PROMISE | [Arithmetic on wide decimals failed although the result fits](wide-decimals-failed-although-the-result-fits.md) |  | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
 
 ## Stored files

@@ -10,6 +10,8 @@
 
 **Cause.** Trino removes the sort below a limit with ties, which sorts by itself. Two other rules count on that sort when they move an outer limit below the ties, or put it in their place.
 
-**Fix.** The outer limit stays outside. Ties above an offset, a top-N, a union and other ties were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The outer limit stays outside. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The other rules for limits were read and tried. The fix holds, but two cousins got through: [ties above an offset](ties-were-chosen-among-skipped-rows.md), and [the order of the rows](rows-with-ties-came-unsorted.md).

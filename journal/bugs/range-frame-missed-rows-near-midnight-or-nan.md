@@ -14,4 +14,4 @@
 
 **Cost.** Two more columns for each edge of such a frame.
 
-**Second look.** Such frames were run in a view, a recursive query, `MERGE`, `DELETE`, over an Iceberg table and with offsets from a column, and were right. [An infinite offset](infinite-range-missed-the-other-infinity.md) was not, and one of millions of years from a time of day fails with an overflow.
+**Second look.** Such frames were run in a view, a recursive query, `MERGE`, `DELETE`, over an Iceberg table and with offsets from a column, and were right. [An infinite offset](infinite-range-missed-the-other-infinity.md) was not, and [one of millions of years](long-range-of-times-of-day-overflowed.md) failed.

@@ -46,3 +46,21 @@ SELECT TRY_CAST(ROW(a, b) AS row(x int, y int)).x AS x FROM UNNEST(ARRAY['1', '2
 > x
 > NULL
 > 2
+
+-- A text is parsed as JSON before it is cast, so a key counts once and objects are equal in any order.
+CREATE TABLE documents AS SELECT '{"a": 1, "a": 2}' AS twice, '[{"b": 1, "a": 2}]' AS unordered;
+> changed: 1
+SELECT CAST(json_parse(twice) AS map(varchar, integer))['a'] AS of_a_map, TRY(CAST(json_parse(twice) AS row(a integer))).a AS of_a_row,
+    CAST(json_parse(unordered) AS array(json))[1] = JSON '{"a": 2, "b": 1}' AS is_equal FROM documents;
+> of_a_map | of_a_row | is_equal
+> 2 | 2 | true
+
+-- Texts are compared as dates also if their years do not have four digits.
+CREATE TABLE written AS SELECT * FROM (VALUES '300-01-01', '2020-01-01', '10000-01-01') x(day);
+> changed: 3
+SELECT day FROM written WHERE CAST(day AS date) < DATE '2019-01-01';
+> day
+> 300-01-01
+SELECT day FROM written WHERE CAST(day AS date) >= DATE '2021-01-01';
+> day
+> 10000-01-01

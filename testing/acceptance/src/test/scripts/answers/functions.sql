@@ -58,3 +58,15 @@ SELECT date_trunc('year', CAST(landed AS timestamp(3))) <= TIMESTAMP '294247-01-
 FROM t;
 > by_millis | by_nanos | by_days
 > true | true | true
+
+-- Timestamps and intervals neither wrap round nor stop at the ends of their types.
+SELECT TIMESTAMP '2020-01-01 00:00:00.000000' + INTERVAL '106751000' DAY;
+> ERROR: The timestamp is out of range
+SELECT TIMESTAMP '1020-01-01 00:00:00.000000000' - INTERVAL '106751000' DAY;
+> ERROR: The timestamp is out of range
+SELECT CAST(TIMESTAMP '200000-01-01 00:00:00' - TIMESTAMP '-200000-01-01 00:00:00' AS varchar) AS apart;
+> apart
+> 146097000 00:00:00.000
+SELECT TRY(INTERVAL '1' DAY * 1e30) IS NULL AS product, TRY(-1e30 * INTERVAL '1' DAY) IS NULL AS swapped, TRY(INTERVAL '1' DAY / 1e-30) IS NULL AS quotient;
+> product | swapped | quotient
+> true | true | true

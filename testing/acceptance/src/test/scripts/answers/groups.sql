@@ -47,3 +47,28 @@ SELECT * FROM (SELECT score FROM scores ORDER BY score DESC FETCH FIRST 1 ROW WI
 SELECT score + 1 AS more FROM (SELECT score FROM scores ORDER BY score DESC FETCH FIRST 2 ROWS WITH TIES) LIMIT 1;
 > more
 > 10
+
+-- That holds in a subquery too, where nothing sorts the ties afterwards.
+SELECT (SELECT score FROM (SELECT score FROM scores ORDER BY score DESC FETCH FIRST 2 ROWS WITH TIES) LIMIT 1) AS best;
+> best
+> 9
+
+-- Ties are chosen among the rows that an offset leaves, and come in their order also if all rows are taken.
+SELECT * FROM (SELECT score FROM scores ORDER BY score OFFSET 2) ORDER BY score DESC FETCH FIRST 1 ROW WITH TIES;
+> score
+> 9
+> 9
+SELECT score FROM scores ORDER BY score OFFSET 4 FETCH FIRST 1 ROW WITH TIES;
+> score
+> 9
+> 9
+SELECT * FROM (VALUES 3, 1, 2) x(n) ORDER BY n FETCH FIRST 5 ROWS WITH TIES;
+> n
+> 1
+> 2
+> 3
+SELECT * FROM (SELECT score FROM scores ORDER BY score LIMIT 3) ORDER BY score DESC FETCH FIRST 5 ROWS WITH TIES;
+> score
+> 3
+> 2
+> 1

@@ -62,3 +62,11 @@ FROM (VALUES -infinity(), 1, infinity(), nan(), NULL) x(d) ORDER BY d;
 > 3 | 1
 > 1 | 1
 > 1 | 1
+
+-- A range of millions of years holds all times of day.
+SELECT count(*) OVER (ORDER BY t RANGE INTERVAL '999999999' DAY PRECEDING) AS so_far,
+    count(*) OVER (ORDER BY t RANGE BETWEEN INTERVAL '999999999' DAY FOLLOWING AND UNBOUNDED FOLLOWING) AS beyond
+FROM (VALUES TIME '00:00:00', TIME '23:59:59') x(t) ORDER BY t;
+> so_far | beyond
+> 1 | 0
+> 2 | 0

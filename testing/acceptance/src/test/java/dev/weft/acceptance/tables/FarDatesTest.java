@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +75,13 @@ final class FarDatesTest {
     void aTimeOfDayIsBeforeTheLastFractionOfTheDay() {
         assertBetween("TIME '00:00:00.0001'", "TIME '23:59:59.9999'", "hour", "moment");
         assertBetween("TIME '00:00:00.0000'", "TIME '23:59:59.9990'", "hour", "moment");
+    }
+
+    @Test
+    @KnownBug(value = "range-frame-beyond-its-type-fails", failsWith = "long overflow")
+    void aRangeOfMillionsOfYearsHoldsEveryTimestamp() {
+        assertThat(sql.rows("SELECT count(*) OVER (ORDER BY at RANGE INTERVAL '9999999' YEAR PRECEDING) FROM events"))
+                .containsExactly(List.of(1L));
     }
 
     /** Asks for each answer as a column, and again in a filter, which narrows the scan. */

@@ -1,11 +1,14 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.DateTimeEncoding.unpackMillisUtc;
+import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
 import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_DAY;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.math.LongMath;
+import io.trino.spi.TrinoException;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.LongTimestampWithTimeZone;
@@ -17,12 +20,15 @@ import io.trino.sql.ir.ComparisonOperator;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Optional;
 
 /**
  * Mends the rules that turn a comparison of a time's year, day or other period into a range of the time itself. Near
  * the ends of a type the range does not fit in it, and they fail or wrap round. So they get only constants that are
- * far from the ends of every type. One that has yet to be computed comes again when it has been.
+ * far from the ends of every type. One that has yet to be computed comes again when it has been. Also mends the
+ * arithmetic of timestamps and intervals at those ends.
  */
 public final class CalendarMends {
     /** The narrowest type, a timestamp with a zone, reaches about 71,000 years to either side of 1970. */
@@ -67,6 +73,59 @@ public final class CalendarMends {
     public static Optional<Type.Range> timesOfDay(MethodHandle original, Object type) {
         long step = LongMath.pow(10, TimeType.MAX_PRECISION - ((TimeType) type).getPrecision());
         return Optional.of(new Type.Range(0L, PICOSECONDS_PER_DAY - step));
+    }
+
+    /** The sum would wrap round. */
+    @Mend("operator/scalar/timestamp/TimestampOperators$TimestampPlusIntervalDayToSecond.add")
+    public static long add(MethodHandle original, long micros, long millis) {
+        try {
+            return Math.addExact(micros, Math.multiplyExact(millis, MICROSECONDS_PER_MILLISECOND));
+        } catch (ArithmeticException e) {
+            throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "The timestamp is out of range", e);
+        }
+    }
+
+    @Mend("operator/scalar/timestamp/TimestampOperators$TimestampPlusIntervalDayToSecond.add")
+    public static LongTimestamp add(MethodHandle original, LongTimestamp time, long millis) {
+        return new LongTimestamp(add(original, time.getEpochMicros(), millis), time.getPicosOfMicro());
+    }
+
+    /** The difference would wrap round in microseconds, although it always fits in an interval's milliseconds. */
+    @Mend("operator/scalar/timestamp/TimestampOperators$TimestampMinusTimestamp.subtract")
+    public static long subtract(MethodHandle original, long left, long right) throws Throwable {
+        if (Math.abs((double) left - right) < 0x1p62) {
+            return (long) original.invokeExact(left, right);
+        }
+        return BigDecimal.valueOf(left, 3)
+                .subtract(BigDecimal.valueOf(right, 3))
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValueExact();
+    }
+
+    /** An interval that is scaled beyond its type would become the longest one. */
+    @Mend("type/IntervalDayTimeOperators.multiplyByDouble")
+    public static long multiply(MethodHandle original, long millis, double factor) throws Throwable {
+        checkInterval(millis * factor);
+        return (long) original.invokeExact(millis, factor);
+    }
+
+    @Mend("type/IntervalDayTimeOperators.doubleMultiply")
+    public static long multiply(MethodHandle original, double factor, long millis) throws Throwable {
+        checkInterval(millis * factor);
+        return (long) original.invokeExact(factor, millis);
+    }
+
+    @Mend("type/IntervalDayTimeOperators.divideByDouble")
+    public static long divide(MethodHandle original, long millis, double divisor) throws Throwable {
+        long quotient = (long) original.invokeExact(millis, divisor);
+        checkInterval(millis / divisor);
+        return quotient;
+    }
+
+    private static void checkInterval(double millis) {
+        if (Math.abs(millis) > Long.MAX_VALUE) {
+            throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "The interval is out of range");
+        }
     }
 
     /** Whether a date or a timestamp is so far away that it may not fit in another type, or once it is rounded. */

@@ -14,6 +14,7 @@ import io.trino.spi.expression.Variable;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
+import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
@@ -165,9 +166,12 @@ public final class ExpressionMends {
     }
 
     private static boolean ordersParts(Expression expression) {
+        return orders(expression) && comparesParts(expression);
+    }
+
+    private static boolean orders(Expression expression) {
         Comparison comparison = IrExpressions.matchComparison(expression);
-        return (comparison instanceof Comparison.LessThan || comparison instanceof Comparison.LessThanOrEqual)
-                && comparesParts(expression);
+        return comparison instanceof Comparison.LessThan || comparison instanceof Comparison.LessThanOrEqual;
     }
 
     /** Ranges of values have no place for a row or an array that holds a NULL or a NaN. Only a list of equals may become one. */
@@ -220,6 +224,48 @@ public final class ExpressionMends {
             default -> ordersParts(expression);
         };
         return overlooked || (boolean) original.invoke(planner, expression);
+    }
+
+    /** The rule also counts on every implicit cast, and every division by a constant, although these can overflow. */
+    @Mend("sql/ir/optimizer/rule/RemoveRedundantTry.apply")
+    public static Object keepTryOfOverflow(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        Optional<?> untried = (Optional<?>) original.invoke(rule, expression, session, symbols, bindings);
+        return untried.filter(body -> IrUtils.preOrder((Expression) body)
+                .noneMatch(part -> part instanceof Cast
+                        || (part instanceof Call call && !call.function().neverFails())));
+    }
+
+    /** The rule casts the text as it stands, whose objects may have a key twice, and their keys in any order. */
+    @Mend("sql/ir/optimizer/rule/SpecializeCastWithJsonParse.apply")
+    public static Object parseObjectsBeforeCast(
+            MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
+            throws Throwable {
+        return canHoldObjects(expression.type())
+                ? Optional.empty()
+                : original.invoke(rule, expression, session, symbols, bindings);
+    }
+
+    private static boolean canHoldObjects(Type type) {
+        return type instanceof ArrayType array
+                ? canHoldObjects(array.getElementType())
+                : type instanceof MapType
+                        || type instanceof RowType
+                        || type.getBaseName().equals(StandardTypes.JSON);
+    }
+
+    /** Texts are taken to be in the order of their dates, which holds only for years of four digits. */
+    @Mend("sql/planner/DomainTranslator$Visitor.createVarcharCastToDateComparisonExtractionResult")
+    public static Object rangeOfWrittenDates(
+            MethodHandle original,
+            Object translator,
+            Object parts,
+            VarcharType type,
+            boolean negated,
+            Expression comparison)
+            throws Throwable {
+        return orders(comparison) ? Optional.empty() : original.invoke(translator, parts, type, negated, comparison);
     }
 
     /** The rule looks neither at what the lambda extracts from, nor at the type of the elements. It is switched off. */

@@ -6,8 +6,6 @@ import dev.weft.sql.preempt.Checkpoint;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
 import io.trino.spi.block.Block;
-import io.trino.spi.type.DecimalConversions;
-import io.trino.spi.type.Int128;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.Type;
 import io.trino.type.BlockTypeOperators.BlockPositionHashCode;
@@ -19,26 +17,6 @@ import java.util.stream.IntStream;
 /** Mends functions and casts that give wrong values. */
 public final class FunctionMends {
     private FunctionMends() {}
-
-    /** The cast multiplies before it checks the precision, so a product that wraps round can seem to fit. */
-    @Mend("spi/type/DecimalConversions.shortToShortCast")
-    public static long rescaleDecimal(
-            MethodHandle original,
-            long value,
-            long fromPrecision,
-            long fromScale,
-            long toPrecision,
-            long toScale,
-            long factor,
-            long halfFactor)
-            throws Throwable {
-        if (toScale > fromScale && Math.multiplyHigh(value, factor) != (value * factor) >> 63) {
-            // The cast of wide decimals does not wrap round, and fails with the usual error.
-            return DecimalConversions.longToShortCast(
-                    Int128.valueOf(value), fromPrecision, fromScale, toPrecision, toScale);
-        }
-        return (long) original.invokeExact(value, fromPrecision, fromScale, toPrecision, toScale, factor, halfFactor);
-    }
 
     /** The cast is right only from 1970 on, so it is given the same time of the first day. */
     @Mend("operator/scalar/timestamp/TimestampToTimeCast.cast")

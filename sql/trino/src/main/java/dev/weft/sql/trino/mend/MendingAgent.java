@@ -39,11 +39,13 @@ public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
             "CalendarMends",
+            "DecimalMends",
             "EqualityMends",
             "ExpressionMends",
             "FunctionMends",
             "HeapMends",
             "PlanMends",
+            "SyntaxMends",
             "WindowSums");
 
     private static final String MEND = "Ldev/weft/sql/trino/mend/Mend;";

@@ -15,6 +15,7 @@ import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.Reference;
+import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.iterative.Rule;
@@ -28,6 +29,7 @@ import io.trino.sql.planner.plan.LimitNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SimplePlanRewriter.RewriteContext;
+import io.trino.sql.planner.plan.SortNode;
 import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.AstVisitor;
 import io.trino.sql.tree.Join;
@@ -234,6 +236,39 @@ public final class PlanMends {
         return ((LimitNode) context.getLookup().resolve(outer.getSource())).isWithTies()
                 ? Rule.Result.empty()
                 : (Rule.Result) original.invoke(rule, outer, captures, context);
+    }
+
+    /** Ties would be chosen among the rows that the offset skips, and in another order than the one that it counts in. */
+    @Mend("sql/planner/iterative/rule/PushLimitThroughOffset.apply")
+    public static Rule.Result keepTiesAboveOffset(
+            MethodHandle original, Object rule, LimitNode limit, Captures captures, Rule.Context context)
+            throws Throwable {
+        return limit.isWithTies() ? Rule.Result.empty() : (Rule.Result) original.invoke(rule, limit, captures, context);
+    }
+
+    /**
+     * Trino leaves the order of a result to its limit with ties. But it drops a limit that takes all rows, and shares out
+     * the rows of any other among threads. So we sort them afterwards, except in a subquery, where no order can be seen.
+     */
+    @Mend("sql/planner/QueryPlanner.limit")
+    public static Object sortAfterTies(
+            MethodHandle original, Object planner, Object source, Optional<?> limit, Optional<?> order)
+            throws Throwable {
+        Object plan = original.invoke(planner, source, limit, order);
+        if (plan == source
+                || !(PrivateMethod.call(plan, "getRoot") instanceof LimitNode ties && ties.isWithTies())
+                || PrivateField.<Optional<?>>of(planner.getClass(), "outerContext")
+                        .get(planner)
+                        .isPresent()) {
+            return plan;
+        }
+        PlanNodeIdAllocator ids = PrivateField.<PlanNodeIdAllocator>of(planner.getClass(), "idAllocator")
+                .get(planner);
+        return PrivateMethod.call(
+                plan,
+                "withNewRoot",
+                new SortNode(
+                        ids.getNextId(), ties, ties.getTiesResolvingScheme().orElseThrow(), false));
     }
 
     /** The distinct aggregates would be computed apart and joined by their keys, which loses a key that is NULL or NaN. */

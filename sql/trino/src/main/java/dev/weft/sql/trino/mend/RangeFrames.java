@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Mends frames such as {@code RANGE 1 PRECEDING}. Trino finds their edges by comparing the sorted keys with a computed
@@ -110,7 +111,7 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
             Expression key = edge.key().orElseThrow().toSymbolReference();
             if (key.type() instanceof TimeType || key.type() instanceof TimeWithTimeZoneType) {
                 Call shift = definitionOf(bound, source);
-                Expression offset = shift.arguments().getLast();
+                Expression offset = atMostADay(shift.arguments().getLast());
                 Expression moment = asTimestamp(key);
                 OperatorType operator = OperatorNameUtil.unmangleOperator(
                         shift.function().name().functionName());
@@ -129,6 +130,13 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
             return order.ordering(order.orderBy().getFirst()).isNullsFirst()
                     ? edge(withNaNFirst(key), withNaNFirst(reached.toSymbolReference()))
                     : new Edge(edge.key(), Optional.of(reached));
+        }
+
+        /** A longer offset reaches no further times of day, and might overflow a timestamp. */
+        private Expression atMostADay(Expression offset) {
+            Expression day = new Constant(offset.type(), TimeUnit.DAYS.toMillis(1));
+            return IrExpressions.ifExpression(
+                    IrExpressions.comparison(metadata, ComparisonOperator.LESS_THAN, offset, day), offset, day);
         }
 
         /** An infinite offset from one infinity reaches the other, although their sum is NaN. */

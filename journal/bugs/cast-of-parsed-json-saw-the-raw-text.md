@@ -1,0 +1,15 @@
+# A cast of json_parse saw the text instead of the JSON
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/casts.sql`
+
+**How it showed.** `CAST(json_parse(s) AS map(...))` failed for a key that comes twice, and was NULL under `TRY`, although `json_parse` keeps the last. The objects of `CAST(json_parse(s) AS array(json))` kept their keys' order, and so differed from equal objects.
+
+**Cause.** A rule skips the parsing, and casts the text itself.
+
+**Fix.** The rule skips maps, rows and JSON, and arrays of them. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** Such a text is parsed twice. A map that is made in this way has its keys sorted, as one from any other JSON has.

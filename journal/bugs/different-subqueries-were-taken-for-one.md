@@ -1,0 +1,15 @@
+# Two different subqueries were taken for one
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/lookalikes.sql`
+
+**How it showed.** `SELECT (SELECT count(*) FROM t JOIN u USING (a)), (SELECT count(*) FROM t JOIN u USING (b))` gave the first count twice. So did subqueries that differ only in `WHERE` for `HAVING`, in `RECURSIVE`, or in a row pattern's anchor or bounds. Beside `0e0`, `-0e0` lost its sign. A subquery with `CORRESPONDING` could fail.
+
+**Cause.** Trino computes an expression once if a query has it twice, and its comparison of two expressions overlooks those parts.
+
+**Fix.** They are compared too. The comparison of each kind of node in Trino's expressions and queries was read for more such parts. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A window's range of millions of years failed for times of day
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/windows.sql`
+
+**How it showed.** `count(*) OVER (ORDER BY t RANGE INTERVAL '999999999' DAY PRECEDING)` failed with "long overflow".
+
+**Cause.** [Times of day are compared as timestamps](range-frame-missed-rows-near-midnight-or-nan.md), which such an offset overflows.
+
+**Fix.** An offset counts as a day at most. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

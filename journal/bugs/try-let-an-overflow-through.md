@@ -1,0 +1,15 @@
+# TRY let the overflow of a cast or a division through
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/decimals.sql`
+
+**How it showed.** `TRY(CAST(n AS decimal(38, 30)))` failed for a large bigint, and so did `TRY(n / -1)` for the least one.
+
+**Cause.** Trino removes `TRY` from around what cannot fail, and counts implicit casts and divisions by constants among that.
+
+**Fix.** `TRY` stays around any cast, and any function that can fail. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** A `TRY` that is not needed is kept more often.

@@ -1,0 +1,129 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
+import static io.trino.spi.type.Decimals.MAX_PRECISION;
+
+import io.trino.spi.TrinoException;
+import io.trino.spi.type.DecimalConversions;
+import io.trino.spi.type.Decimals;
+import io.trino.spi.type.Int128;
+import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+
+/** Mends the arithmetic and the casts of decimals. Their values are unscaled here, and the wide ones have 128 bits. */
+public final class DecimalMends {
+    /** An unscaled value below this fits in 128 bits, also if a double has only estimated it. */
+    private static final double SURELY_FITS = 1e38;
+
+    private DecimalMends() {}
+
+    /** The cast multiplies before it checks the precision, so a product that wraps round can seem to fit. */
+    @Mend("spi/type/DecimalConversions.shortToShortCast")
+    public static long rescaleDecimal(
+            MethodHandle original,
+            long value,
+            long fromPrecision,
+            long fromScale,
+            long toPrecision,
+            long toScale,
+            long factor,
+            long halfFactor)
+            throws Throwable {
+        if (toScale > fromScale && Math.multiplyHigh(value, factor) != (value * factor) >> 63) {
+            // The cast of wide decimals does not wrap round, and fails with the usual error.
+            return DecimalConversions.longToShortCast(
+                    Int128.valueOf(value), fromPrecision, fromScale, toPrecision, toScale);
+        }
+        return (long) original.invokeExact(value, fromPrecision, fromScale, toPrecision, toScale, factor, halfFactor);
+    }
+
+    /** The check goes by the magnitude, which the least bigint does not have. */
+    @Mend("spi/type/Decimals.overflows")
+    public static boolean hasTooManyDigits(MethodHandle original, long value, int precision) throws Throwable {
+        return (boolean) original.invokeExact(value, precision) || value == Long.MIN_VALUE;
+    }
+
+    /** A quotient that needs the 128th bit changes its sign, and none is computed if the dividend needs 38 more places. */
+    @Mend("spi/type/Int128Math.divideRoundUp")
+    public static Int128 divide(
+            MethodHandle original,
+            long high,
+            long low,
+            int places,
+            long divisorHigh,
+            long divisorLow,
+            int divisorPlaces)
+            throws Throwable {
+        double estimate = magnitude(high, low) * Math.pow(10, places) / magnitude(divisorHigh, divisorLow);
+        if (places < MAX_PRECISION && estimate < SURELY_FITS) {
+            return (Int128) original.invokeExact(high, low, places, divisorHigh, divisorLow, divisorPlaces);
+        }
+        BigDecimal dividend = new BigDecimal(Int128.valueOf(high, low).toBigInteger(), -places);
+        BigDecimal divisor =
+                new BigDecimal(Int128.valueOf(divisorHigh, divisorLow).toBigInteger(), -divisorPlaces);
+        return fitted(dividend.divide(divisor, 0, RoundingMode.HALF_UP).toBigInteger());
+    }
+
+    /**
+     * A product is held in 128 bits before it is rounded to its type's scale, and so fails although the result fits.
+     *
+     * @param places how many the result has more than the exact product, which is never positive
+     */
+    @Mend("type/DecimalOperators.multiplyLongLongLong")
+    public static Int128 multiply(MethodHandle original, Int128 left, Int128 right, int places) throws Throwable {
+        return magnitude(left.getHigh(), left.getLow()) * magnitude(right.getHigh(), right.getLow()) < SURELY_FITS
+                ? (Int128) original.invokeExact(left, right, places)
+                : exactProduct(left, right, places);
+    }
+
+    @Mend("type/DecimalOperators.multiplyLongShortLong")
+    public static Int128 multiply(MethodHandle original, Int128 left, long right, int places) throws Throwable {
+        return magnitude(left.getHigh(), left.getLow()) * Math.abs((double) right) < SURELY_FITS
+                ? (Int128) original.invokeExact(left, right, places)
+                : exactProduct(left, Int128.valueOf(right), places);
+    }
+
+    /** Trino's table of halves ends before the largest scale, at which every value lies between -1 and 1. */
+    @Mend("operator/scalar/MathFunctions$Floor.floorLong")
+    public static Int128 floor(MethodHandle original, long scale, Int128 value) throws Throwable {
+        return scale == MAX_PRECISION
+                ? Int128.valueOf(value.isNegative() ? -1 : 0)
+                : (Int128) original.invokeExact(scale, value);
+    }
+
+    @Mend("operator/scalar/MathFunctions$Ceiling.ceilingLong")
+    public static Int128 ceiling(MethodHandle original, long scale, Int128 value) throws Throwable {
+        return scale == MAX_PRECISION
+                ? Int128.valueOf(value.isNegative() || value.isZero() ? 0 : 1)
+                : (Int128) original.invokeExact(scale, value);
+    }
+
+    /** Rounding away more digits than a decimal can have is taken for an overflow. */
+    @Mend("operator/scalar/MathFunctions$RoundN.roundNLong")
+    public static Int128 round(MethodHandle original, long scale, long precision, Int128 value, long places)
+            throws Throwable {
+        return scale - places > MAX_PRECISION
+                ? Int128.ZERO
+                : (Int128) original.invokeExact(scale, precision, value, places);
+    }
+
+    private static Int128 exactProduct(Int128 left, Int128 right, int places) {
+        return fitted(new BigDecimal(left.toBigInteger().multiply(right.toBigInteger()), -places)
+                .setScale(0, RoundingMode.HALF_UP)
+                .toBigInteger());
+    }
+
+    private static Int128 fitted(BigInteger value) {
+        if (Decimals.overflows(value, MAX_PRECISION)) {
+            throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "Decimal overflow");
+        }
+        return Int128.valueOf(value);
+    }
+
+    /** The low half is taken with a sign, so that the halves of a small negative number do not cancel. */
+    private static double magnitude(long high, long low) {
+        return Math.abs((high + (low >>> 63)) * 0x1p64 + low);
+    }
+}

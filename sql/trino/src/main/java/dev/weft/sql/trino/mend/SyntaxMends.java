@@ -1,0 +1,43 @@
+package dev.weft.sql.trino.mend;
+
+import io.trino.sql.tree.AnchorPattern;
+import io.trino.sql.tree.Corresponding;
+import io.trino.sql.tree.DoubleLiteral;
+import io.trino.sql.tree.Join;
+import io.trino.sql.tree.JoinUsing;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.QuerySpecification;
+import io.trino.sql.tree.RangeQuantifier;
+import io.trino.sql.tree.With;
+import java.lang.invoke.MethodHandle;
+import java.util.Objects;
+
+/** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice. */
+public final class SyntaxMends {
+    private SyntaxMends() {}
+
+    /** @return whether the two are the same, or null if their children decide that */
+    @Mend("sql/planner/ScopeAware.scopeAwareComparison")
+    public static Boolean areTheSame(MethodHandle original, Object comparer, Node left, Node right) throws Throwable {
+        if (left instanceof Corresponding) {
+            // Trino fails to compare these at all.
+            return left.equals(right);
+        }
+        return Objects.equals(overlookedPartOf(left), overlookedPartOf(right))
+                ? (Boolean) original.invoke(comparer, left, right)
+                : Boolean.FALSE;
+    }
+
+    /** What tells nodes of one kind apart although neither Trino's comparison nor a list of their children shows it. */
+    private static Object overlookedPartOf(Node node) {
+        return switch (node) {
+            case Join join when join.getCriteria().orElse(null) instanceof JoinUsing using -> using.getColumns();
+            case QuerySpecification query -> query.getWhere().isPresent();
+            case With with -> with.isRecursive();
+            case DoubleLiteral number -> number.getValue();
+            case AnchorPattern anchor -> anchor.getType();
+            case RangeQuantifier range -> range.getAtLeast().isPresent();
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,28 @@
+-- A quotient or a cast that does not fit is refused.
+CREATE TABLE wide AS SELECT CAST('30000000000000000000000000000000000000' AS decimal(38, 0)) AS huge, CAST(100000 AS decimal(18, 0)) AS divisor,
+    CAST(100 AS decimal(38, 18)) AS hundred, CAST('0.5' AS decimal(38, 38)) AS half, CAST(-9223372036854775808 AS bigint) AS least;
+> changed: 1
+SELECT huge / divisor FROM wide;
+> ERROR: Decimal overflow
+SELECT -huge / divisor FROM wide;
+> ERROR: Decimal overflow
+SELECT huge / (divisor - 100000) FROM wide;
+> ERROR: Division by zero
+SELECT CAST(least AS decimal(18, 0)) FROM wide;
+> ERROR: Cannot cast BIGINT '-9223372036854775808' to DECIMAL(18, 0)
+SELECT huge * hundred FROM wide;
+> ERROR: Decimal overflow
+
+-- A result that fits is given, however many digits its way there takes.
+SELECT hundred * -hundred AS square, CAST('99999999999999999999.999999999999999995' AS decimal(38, 18)) * (divisor / 100000) AS rounded,
+    half * 0.9 AS part, TRY(3 / half) AS quotient FROM wide;
+> square | rounded | part | quotient
+> -10000.000000 | 100000000000000000000.000000 | 0.45000000000000000000000000000000000000 | 6.000000
+SELECT floor(half) AS below, ceil(half) AS above, floor(-half) AS minus_below, ceil(-half) AS minus_above, round(hundred, -30) = 0 AS vanishes FROM wide;
+> below | above | minus_below | minus_above | vanishes
+> 0 | 1 | -1 | 0 | true
+
+-- TRY catches the overflow of an implicit cast, and of a division by a constant.
+SELECT TRY(CAST(least AS decimal(38, 30))) AS widened, TRY(huge < half) AS compared, TRY(least / -1) AS negated, TRY(huge / 0.1) AS tenfold FROM wide;
+> widened | compared | negated | tenfold
+> NULL | NULL | NULL | NULL

@@ -1,0 +1,34 @@
+-- Subqueries and expressions that nearly look alike are each computed.
+CREATE TABLE pairs AS SELECT * FROM (VALUES (1, 7), (2, 7), (3, 7)) x(a, b);
+> changed: 3
+SELECT (SELECT count(*) FROM pairs JOIN pairs other USING (a)) AS by_a, (SELECT count(*) FROM pairs JOIN pairs other USING (b)) AS by_b;
+> by_a | by_b
+> 3 | 9
+SELECT (SELECT count(*) FROM pairs WHERE false) AS of_no_rows, (SELECT count(*) FROM pairs HAVING false) AS no_count;
+> of_no_rows | no_count
+> 0 | NULL
+SELECT a / 0e0 AS above, a / -0e0 AS below FROM pairs WHERE a = 1;
+> above | below
+> Infinity | -Infinity
+SELECT (WITH pairs(a) AS (SELECT 1 UNION ALL SELECT a * 10 FROM pairs WHERE a < 4) SELECT sum(a) FROM pairs) AS of_the_table,
+    (WITH RECURSIVE pairs(a) AS (SELECT 1 UNION ALL SELECT a * 10 FROM pairs WHERE a < 4) SELECT sum(a) FROM pairs) AS of_itself;
+> of_the_table | of_itself
+> 61 | 11
+SELECT (SELECT min(m) FROM pairs MATCH_RECOGNIZE (ORDER BY a MEASURES count(*) AS m PATTERN (X ^) DEFINE X AS true)) AS before_the_start,
+    (SELECT min(m) FROM pairs MATCH_RECOGNIZE (ORDER BY a MEASURES count(*) AS m PATTERN (X $) DEFINE X AS true)) AS before_the_end;
+> before_the_start | before_the_end
+> NULL | 1
+SELECT (SELECT max(m) FROM pairs MATCH_RECOGNIZE (ORDER BY a MEASURES count(*) AS m PATTERN (X{2,}) DEFINE X AS true)) AS at_least_two,
+    (SELECT max(m) FROM pairs MATCH_RECOGNIZE (ORDER BY a MEASURES count(*) AS m PATTERN (X{,2}) DEFINE X AS true)) AS at_most_two;
+> at_least_two | at_most_two
+> 3 | 2
+SELECT (SELECT max(a) FROM (SELECT 1 a, 2 b UNION CORRESPONDING SELECT 3 b, 4 a)) AS by_name,
+    (SELECT max(a) FROM (SELECT 1 a, 2 b UNION SELECT 3 b, 4 a)) AS by_place;
+> by_name | by_place
+> 4 | 3
+
+-- Those that are the same are still known to be.
+SELECT (SELECT count(*) FROM pairs JOIN pairs other USING (a)) + p.b AS grouped FROM pairs p
+GROUP BY (SELECT COUNT(*) FROM pairs JOIN pairs other USING (a)) + b;
+> grouped
+> 10
