@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 365, 339 are fixed and 26 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 366, 340 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -383,6 +383,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [Restoring a version again and again filled every gateway's heap](restores-filled-the-gateways-heaps.md) | C8 | fixed |
 | CRASH | [Scoring rows with large bags of keys ended nodes, also in the held-out check of an ordinary `TRAIN`](scoring-bags-ended-nodes.md) | F9 | fixed |
 | CRASH | [A long value that many rows shared ended the node that sent them on](shared-long-value-ended-a-node.md) |  | fixed |
+| CRASH | [A node under G1 could end before it had stopped a `GROUP BY` with large states](spare-regions-were-too-few.md) |  | fixed |
 | CRASH | [One `GROUP BY` with an aggregate whose state is large from the start ended every node](states-of-aggregates-ended-nodes.md) | G18 | fixed |
 | CRASH | [A task that was stopped while it sent its last pages kept their memory booked for good](stopped-task-kept-memory-booked.md) |  | fixed |
 | CRASH | [The losses of uncommitted iterations filled the leading gateway's heap](uncommitted-losses-filled-the-leader.md) | C17 | fixed |

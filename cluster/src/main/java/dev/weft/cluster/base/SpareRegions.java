@@ -6,11 +6,14 @@ import java.util.List;
 
 /**
  * Tells when G1 has run out of regions, which no count of bytes does: arrays of a few megabytes leave up to a third of each region unused.
- * Two regions are held softly, so the collector takes them back before it fails anybody's allocation. That is the sign, and it also
+ * A few regions are held softly, so the collector takes them back before it fails anybody's allocation. That is the sign, and it also
  * leaves room in which to stop a query.
  */
 final class SpareRegions {
-    private static final int REGIONS = 2;
+    /** Threads that are past their check may still fill two, packing anew may waste one, and the node needs the rest to go on. */
+    private static final int REGIONS = 5;
+
+    private static final int TRIAL_REGIONS = REGIONS + 2;
 
     private final int regionBytes;
     private volatile List<SoftReference<byte[]>> held;
@@ -25,10 +28,10 @@ final class SpareRegions {
         return anyIsGone(held);
     }
 
-    /** Returns whether they are held, or could be taken again with as many to spare. One huge array spends them too. */
+    /** Returns whether they are held, or could be taken again with some to spare. One huge array spends them too. */
     synchronized boolean renew() {
         if (areSpent()) {
-            List<SoftReference<byte[]>> trial = take(2 * REGIONS);
+            List<SoftReference<byte[]>> trial = take(TRIAL_REGIONS);
             if (!anyIsGone(trial)) {
                 held = List.copyOf(trial.subList(0, REGIONS));
             }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -42,12 +43,13 @@ final class FullHeapExitTest {
 
         static void main(String[] arguments) throws InterruptedException {
             FullHeapExit.endsTheProcess();
-            FullHeapExit.firstTry(arguments[0].equals("lets go") ? KEPT::clear : () -> {});
             Runtime runtime = Runtime.getRuntime();
             while (runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() * 0.92) {
                 KEPT.add(new byte[1 << 20]);
                 System.gc();
             }
+            // A relief that came during the filling would be undone by the rest of it.
+            FullHeapExit.firstTry(arguments[0].equals("lets go") ? KEPT::clear : () -> {});
             while (!KEPT.isEmpty()) {
                 System.gc();
                 Thread.sleep(30);
@@ -83,6 +85,23 @@ final class FullHeapExitTest {
             Heap.keepSpareRegions();
             while (!Heap.isFull()) {
                 KEPT.add(new byte[Integer.parseInt(arguments[0])]);
+            }
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    /** Takes four more arrays once the heap counts as full, as threads do that were past their check by then. */
+    static final class Belated {
+        private static final List<byte[]> KEPT = new ArrayList<>(1000);
+
+        static void main(String[] arguments) {
+            Heap.keepSpareRegions();
+            int bytes = Integer.parseInt(arguments[0]);
+            while (!Heap.isFull()) {
+                KEPT.add(new byte[bytes]);
+            }
+            for (int array = 0; array < 4; array++) {
+                KEPT.add(new byte[bytes]);
             }
             Runtime.getRuntime().halt(0);
         }
@@ -150,6 +169,11 @@ final class FullHeapExitTest {
     }
 
     @Test
+    void itThenStillHasRoomForWhatOtherThreadsHaveBegun() throws Exception {
+        assertThat(run(Belated.class, "G1", "2900000", "512m").status()).isZero();
+    }
+
+    @Test
     void aProcessThatCannotMakeAThreadDoesNotBlameItsHeap() throws Exception {
         Ending ending = run(Threadless.class, "Serial", "", "128m");
 
@@ -167,8 +191,12 @@ final class FullHeapExitTest {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms" + firstHeap,
-                        "-Xmx128m",
-                        "-XX:G1HeapRegionSize=" + (program == Swamped.class || program == Heedful.class ? "8m" : "1m"),
+                        "-Xmx" + (program == Belated.class ? firstHeap : "128m"),
+                        "-XX:G1HeapRegionSize="
+                                + (Set.of(Swamped.class, Heedful.class, Belated.class)
+                                                .contains(program)
+                                        ? "8m"
+                                        : "1m"),
                         "-XX:+Use" + collector + "GC",
                         "-cp",
                         System.getProperty("java.class.path"),
