@@ -20,6 +20,7 @@ final class ActivityWatch {
     static final Duration LOOK_GAP = Duration.ofSeconds(2);
 
     private final Clock clock;
+    private final WatchedTime watchedTime;
     private final ProgressWatch progress;
     private Deadline nextLook;
     private boolean scanning;
@@ -28,7 +29,8 @@ final class ActivityWatch {
 
     ActivityWatch(Clock clock) {
         this.clock = clock;
-        progress = new ProgressWatch(clock);
+        watchedTime = new WatchedTime(clock);
+        progress = new ProgressWatch(watchedTime);
         nextLook = Deadline.after(Duration.ZERO, clock);
     }
 
@@ -38,6 +40,7 @@ final class ActivityWatch {
 
     /** Looks at what the job is busy with. One thread calls this, several times a second. */
     DriverEvent.Watched observe(JobStatus status) {
+        watchedTime.advance();
         if (status.activity().isEmpty() || !status.activity().equals(activity)) {
             stall = Optional.empty();
             scanning = false;
@@ -65,5 +68,35 @@ final class ActivityWatch {
         return stall.filter(_ -> status.activity().equals(activity))
                 .map(status::withStall)
                 .orElse(status);
+    }
+
+    /** The time for which this gateway has been watching. It leaves out most of a pause, in which the work could not get on. */
+    private static final class WatchedTime implements Clock {
+        private static final Duration STEP_MAX = Duration.ofSeconds(5);
+
+        private final Clock clock;
+        private long advancedAtNanos;
+        private volatile long nanos;
+
+        WatchedTime(Clock clock) {
+            this.clock = clock;
+            advancedAtNanos = clock.nanos();
+        }
+
+        void advance() {
+            long now = clock.nanos();
+            nanos += Math.min(now - advancedAtNanos, STEP_MAX.toNanos());
+            advancedAtNanos = now;
+        }
+
+        @Override
+        public long nanos() {
+            return nanos;
+        }
+
+        @Override
+        public void sleep(Duration duration) throws InterruptedException {
+            clock.sleep(duration);
+        }
     }
 }
