@@ -40,4 +40,20 @@ With 2300988 the values are the same, but DuckDB gives a column of bigints as te
 
 Random statements now find little, and aimed ones found more: reading the rules around each fault, and trying the ends of each type, found several more faults that no seed had met. The generator has no times of day and no zones, and cannot tell equal values apart, so look there first.
 A reading of the rules that the generator does not reach bore that out. Within an hour it found wrong answers in [limits with ties](bugs/limit-took-any-rows-of-a-limit-with-ties.md), [totals](bugs/limit-dropped-the-total-of-no-rows.md), [right joins with a `LATERAL`](bugs/right-join-repeated-the-rows-of-a-lateral.md),
-[rows of sums](bugs/row-of-sums-tested-its-conditions-once.md) and [distinct counts over attached tables](bugs/two-distinct-counts-lost-the-group-of-null.md). About fifty of Trino's rules were read then, so more such faults are likely in the others.
+[rows of sums](bugs/row-of-sums-tested-its-conditions-once.md) and [distinct counts over attached tables](bugs/two-distinct-counts-lost-the-group-of-null.md). About fifty of Trino's rules were read then.
+
+## A second search
+
+About a hundred more rules were read: those for expressions, aggregates, windows, row patterns, `UNNEST` and limits, with the pushing of predicates and their turning into ranges. So were the comparison of syntax trees, and our connector's pruning.
+Not read were the rules that place exchanges, reorder joins, prune columns or push work into attached catalogs, the operators, and most functions.
+
+| Tried | Against | Found |
+|---|---|---|
+| About 3,700 filters and joins over 22 types with extreme values, on partitioned and bucketed tables | The same conditions as columns | Nothing |
+| Deletes and updates in later row groups, and after columns were dropped, added and renamed | Sums and counts | Nothing |
+| 500 random row patterns | A matcher that backtracks | Nothing |
+| 27 aggregates over moving frames | The same as groups | Nothing, but that a variance of 1e300 overflows in two ways |
+| 23 operations on about 20,000 pairs of decimals | Exact fractions | [A quotient that wrapped round](bugs/large-quotient-became-another-number.md), and [needless failures](bugs/wide-decimals-failed-although-the-result-fits.md) |
+| About 70 operations on times | The same at other precisions | [Months in UTC](bugs/precise-timestamps-counted-months-in-utc.md) |
+
+Reading and aiming found more again, above all [subqueries that were taken for one](bugs/different-subqueries-were-taken-for-one.md), and two more faults of limits with ties. Each search so far has found wrong answers, so more are likely.

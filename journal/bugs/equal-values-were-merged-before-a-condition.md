@@ -14,3 +14,5 @@ A subquery with `count(DISTINCT t)`, `GROUP BY t` or `ORDER BY ... LIMIT` went w
 **Fix.** Neither is done if the condition may tell [twins](../equal-values.md) of that column apart. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Other rules take over for `EXISTS`, for `count(DISTINCT ...)` and for an inner `LATERAL` that groups. A subquery with such a condition and `ORDER BY ... LIMIT`, or a scalar one that groups by that column, is now refused as unsupported, also if the column has no twins.
+
+**Second look.** Conditions that tell 0 from -0 were run in scalar subqueries, `IN`, `EXISTS`, a lateral `DISTINCT`, and under counts above inner and left joins. All were right.

@@ -13,3 +13,5 @@
 **Fix.** It skips a row that is cast in this way. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Nested rows, arrays of rows, a further cast, and `TRY` around the cast were run, and gave NULL.

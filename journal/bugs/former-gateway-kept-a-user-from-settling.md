@@ -13,3 +13,5 @@
 **Fix.** A record counts only while its node is a gateway. A node can change its role only by starting again, so its commit has ended.
 
 **Cost.** None.
+
+**Second look.** Only the change was read. The wait and the removal use one test for who counts, and nothing was found.

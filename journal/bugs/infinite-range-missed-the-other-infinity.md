@@ -13,3 +13,5 @@
 **Fix.** `RangeFrames` puts the opposite infinity in its place. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** One more column for each edge of a range of doubles.
+
+**Second look.** Infinite offsets were run over `REAL`s with NaN and NULL, descending, and as the start of a frame that follows. All were right.

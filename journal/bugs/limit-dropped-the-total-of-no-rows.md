@@ -13,3 +13,5 @@
 **Fix.** The limit stays above a grouping that has a total. Such groupings in `IN`, `EXISTS`, joins and set operations were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** `CUBE`, two empty grouping sets, `DISTINCT` and `UNION ALL` were run under a limit, and kept their totals.

@@ -13,3 +13,5 @@
 **Fix.** It skips aggregates with lambdas. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** It was run beside two distinct counts, with a key and a `FILTER`, and was right.

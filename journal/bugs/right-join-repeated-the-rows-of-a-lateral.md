@@ -13,3 +13,5 @@
 **Fix.** In a right or full join the right side may not use the left row, so it is planned as a plain join. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Right and full joins were run with subqueries on either side of `ON`, under a grouping, in parentheses, with a sample, and inside a correlated subquery. Each was right or refused, and a right side that uses the left row is refused. `JOIN LATERAL ... USING`, which Trino does not support, is refused with an internal error in any kind of join.

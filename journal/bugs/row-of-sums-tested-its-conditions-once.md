@@ -13,3 +13,5 @@
 **Fix.** The rule is switched off. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such a query evaluates each `CASE` for each row, as it does with three sums.
+
+**Second look.** Four sums that tell 0 from -0 were right, and a client cannot switch the rule on again.

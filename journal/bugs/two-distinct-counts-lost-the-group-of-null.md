@@ -13,3 +13,5 @@
 **Fix.** Only aggregates without keys are computed apart. The test's statement was seen to be wrong before the fix, by hand. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such a query over an attached table is planned as it is over one of Weft's own.
+
+**Second look.** Only the cure was read. Without keys each part has exactly one row, so nothing is joined by `=`.

@@ -13,3 +13,5 @@
 **Fix.** The session is found by its type.
 
 **Cost.** None.
+
+**Second look.** Only the change was read, and nothing was found.

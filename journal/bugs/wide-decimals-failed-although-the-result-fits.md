@@ -6,10 +6,10 @@
 - **Reproduction:** none
 - **Test:** the script `answers/decimals.sql`
 
-**How it showed.** 100 times 100 in `DECIMAL(38, 18)` failed with "Decimal overflow", and was NULL under `TRY`. So did a division by a decimal with over 31 places, and `round` to very few digits. `floor` and `ceil` of a `DECIMAL(38, 38)` failed with an internal error.
+**How it showed.** 100 times 100 in `DECIMAL(38, 18)` failed with "Decimal overflow", and was NULL under `TRY`. So did sums and remainders of very different scales, a division by a decimal with over 31 places, and `round` to very few digits. `floor` and `ceil` of a `DECIMAL(38, 38)` failed with an internal error.
 
-**Cause.** Trino holds the exact product in 128 bits before it rounds, and its tables of powers end too early.
+**Cause.** Trino holds the exact result in 128 bits before it rounds, and its tables of powers end too early.
 
-**Fix.** Values beyond those bounds are computed with Java's own decimals, or directly. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Values beyond those bounds are computed with Java's own decimals, or directly. A comparison still fails, with a clear error, if no decimal type holds both of its sides. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** An estimate in doubles for each product of wide decimals. It was not measured.

@@ -18,6 +18,9 @@ SELECT hundred * -hundred AS square, CAST('99999999999999999999.9999999999999999
     half * 0.9 AS part, TRY(3 / half) AS quotient FROM wide;
 > square | rounded | part | quotient
 > -10000.000000 | 100000000000000000000.000000 | 0.45000000000000000000000000000000000000 | 6.000000
+SELECT divisor + half AS total, half - divisor AS difference, huge % (half * 0.1) = 0 AS divides FROM wide;
+> total | difference | divides
+> 100000.50000000000000000000 | -99999.50000000000000000000 | true
 SELECT floor(half) AS below, ceil(half) AS above, floor(-half) AS minus_below, ceil(-half) AS minus_above, round(hundred, -30) = 0 AS vanishes FROM wide;
 > below | above | minus_below | minus_above | vanishes
 > 0 | 1 | -1 | 0 | true

@@ -70,3 +70,20 @@ SELECT CAST(TIMESTAMP '200000-01-01 00:00:00' - TIMESTAMP '-200000-01-01 00:00:0
 SELECT TRY(INTERVAL '1' DAY * 1e30) IS NULL AS product, TRY(-1e30 * INTERVAL '1' DAY) IS NULL AS swapped, TRY(INTERVAL '1' DAY / 1e-30) IS NULL AS quotient;
 > product | swapped | quotient
 > true | true | true
+
+-- Months are counted in a timestamp's own zone, however precise it is.
+SELECT date_diff('month', TIMESTAMP '2020-05-01 00:00:00.000000 Asia/Tokyo', TIMESTAMP '2020-05-31 00:00:00.000000 Asia/Tokyo') AS months;
+> months
+> 0
+
+-- The last moment of a day is formatted as that day.
+SELECT date_format(at, '%Y-%m-%d') AS one_way, format_datetime(at, 'yyyy-MM-dd') AS another, date_format(with_timezone(at, 'UTC'), '%Y-%m-%d') AS zoned
+FROM (VALUES TIMESTAMP '1969-12-31 23:59:59.999999', TIMESTAMP '2020-12-31 23:59:59.999999') x(at) ORDER BY at;
+> one_way | another | zoned
+> 1969-12-31 | 1969-12-31 | 1969-12-31
+> 2020-12-31 | 2020-12-31 | 2020-12-31
+
+-- A slice of any length ends with its array.
+SELECT array_join(slice(ARRAY[1, 2, 3], 2, 9223372036854775807), ' ') AS rest;
+> rest
+> 2 3

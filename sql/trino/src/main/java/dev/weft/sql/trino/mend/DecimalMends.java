@@ -60,10 +60,10 @@ public final class DecimalMends {
         if (places < MAX_PRECISION && estimate < SURELY_FITS) {
             return (Int128) original.invokeExact(high, low, places, divisorHigh, divisorLow, divisorPlaces);
         }
-        BigDecimal dividend = new BigDecimal(Int128.valueOf(high, low).toBigInteger(), -places);
-        BigDecimal divisor =
-                new BigDecimal(Int128.valueOf(divisorHigh, divisorLow).toBigInteger(), -divisorPlaces);
-        return fitted(dividend.divide(divisor, 0, RoundingMode.HALF_UP).toBigInteger());
+        return rounded(
+                shifted(high, low, places)
+                        .divide(shifted(divisorHigh, divisorLow, divisorPlaces), 0, RoundingMode.HALF_UP),
+                0);
     }
 
     /**
@@ -83,6 +83,71 @@ public final class DecimalMends {
         return magnitude(left.getHigh(), left.getLow()) * Math.abs((double) right) < SURELY_FITS
                 ? (Int128) original.invokeExact(left, right, places)
                 : exactProduct(left, Int128.valueOf(right), places);
+    }
+
+    /**
+     * A sum fails likewise, if one side does not fit once it has the other's scale.
+     *
+     * @param shift how many places the left side is given if {@code shiftsLeft}, or else the right side
+     */
+    @Mend("type/DecimalOperators.internalAddLongLongLong")
+    public static Int128 add(
+            MethodHandle original,
+            long high,
+            long low,
+            long otherHigh,
+            long otherLow,
+            int shift,
+            boolean shiftsLeft,
+            int places)
+            throws Throwable {
+        try {
+            return (Int128) original.invokeExact(high, low, otherHigh, otherLow, shift, shiftsLeft, places);
+        } catch (TrinoException _) {
+            return rounded(
+                    shifted(high, low, shiftsLeft ? shift : 0)
+                            .add(shifted(otherHigh, otherLow, shiftsLeft ? 0 : shift)),
+                    places);
+        }
+    }
+
+    @Mend("type/DecimalOperators.internalSubtractLongLongLong")
+    public static Int128 subtract(
+            MethodHandle original,
+            long high,
+            long low,
+            long otherHigh,
+            long otherLow,
+            int shift,
+            boolean shiftsLeft,
+            int places)
+            throws Throwable {
+        try {
+            return (Int128) original.invokeExact(high, low, otherHigh, otherLow, shift, shiftsLeft, places);
+        } catch (TrinoException _) {
+            return rounded(
+                    shifted(high, low, shiftsLeft ? shift : 0)
+                            .subtract(shifted(otherHigh, otherLow, shiftsLeft ? 0 : shift)),
+                    places);
+        }
+    }
+
+    /** A remainder fails if the quotient does not fit, which nobody asked for. */
+    @Mend("spi/type/Int128Math.remainder")
+    public static Int128 remainder(
+            MethodHandle original,
+            long high,
+            long low,
+            int places,
+            long divisorHigh,
+            long divisorLow,
+            int divisorPlaces)
+            throws Throwable {
+        try {
+            return (Int128) original.invokeExact(high, low, places, divisorHigh, divisorLow, divisorPlaces);
+        } catch (ArithmeticException _) {
+            return rounded(shifted(high, low, places).remainder(shifted(divisorHigh, divisorLow, divisorPlaces)), 0);
+        }
     }
 
     /** Trino's table of halves ends before the largest scale, at which every value lies between -1 and 1. */
@@ -110,12 +175,17 @@ public final class DecimalMends {
     }
 
     private static Int128 exactProduct(Int128 left, Int128 right, int places) {
-        return fitted(new BigDecimal(left.toBigInteger().multiply(right.toBigInteger()), -places)
-                .setScale(0, RoundingMode.HALF_UP)
-                .toBigInteger());
+        return rounded(new BigDecimal(left.toBigInteger().multiply(right.toBigInteger())), places);
     }
 
-    private static Int128 fitted(BigInteger value) {
+    private static BigDecimal shifted(long high, long low, int places) {
+        return new BigDecimal(Int128.valueOf(high, low).toBigInteger(), -places);
+    }
+
+    private static Int128 rounded(BigDecimal exact, int places) {
+        BigInteger value = exact.scaleByPowerOfTen(places)
+                .setScale(0, RoundingMode.HALF_UP)
+                .toBigInteger();
         if (Decimals.overflows(value, MAX_PRECISION)) {
             throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "Decimal overflow");
         }

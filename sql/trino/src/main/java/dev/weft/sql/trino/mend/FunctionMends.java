@@ -1,12 +1,17 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
+import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
 
 import dev.weft.sql.preempt.Checkpoint;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
+import io.trino.operator.scalar.timestamptz.DateDiff;
 import io.trino.spi.block.Block;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.Type;
 import io.trino.type.BlockTypeOperators.BlockPositionHashCode;
 import io.trino.type.BlockTypeOperators.BlockPositionIsIdentical;
@@ -29,6 +34,42 @@ public final class FunctionMends {
     public static long timeOfDay(MethodHandle original, long toPrecision, LongTimestamp timestamp) throws Throwable {
         long micros = Math.floorMod(timestamp.getEpochMicros(), MICROSECONDS_PER_DAY);
         return (long) original.invokeExact(toPrecision, new LongTimestamp(micros, timestamp.getPicosOfMicro()));
+    }
+
+    /** Beyond milliseconds, days and months would be counted in UTC instead of in the first timestamp's zone. */
+    @Mend("operator/scalar/timestamptz/DateDiff.diff")
+    public static long unitsBetween(
+            MethodHandle original, Slice unit, LongTimestampWithTimeZone from, LongTimestampWithTimeZone to) {
+        return DateDiff.diff(
+                unit,
+                packDateTimeWithZone(from.getEpochMillis(), from.getTimeZoneKey()),
+                packDateTimeWithZone(to.getEpochMillis(), to.getTimeZoneKey()));
+    }
+
+    /** A timestamp is rounded to milliseconds before it is formatted, which puts the end of a day into the next. */
+    @Mend("operator/scalar/timestamp/DateFormat.format")
+    public static Slice dateFormat(MethodHandle original, ConnectorSession session, long micros, Slice pattern)
+            throws Throwable {
+        long inWholeMillis = Math.subtractExact(micros, Math.floorMod(micros, MICROSECONDS_PER_MILLISECOND));
+        return (Slice) original.invokeExact(session, inWholeMillis, pattern);
+    }
+
+    @Mend("operator/scalar/timestamp/FormatDateTime.format")
+    public static Slice formatDateTime(MethodHandle original, ConnectorSession session, long micros, Slice pattern)
+            throws Throwable {
+        return dateFormat(original, session, micros, pattern);
+    }
+
+    /** Only the same two functions call this, for timestamps with a zone. */
+    @Mend("type/DateTimes.roundToEpochMillis")
+    public static long millisToFormat(MethodHandle original, LongTimestampWithTimeZone timestamp) {
+        return timestamp.getEpochMillis();
+    }
+
+    /** The end of a slice would wrap round if its length is near the greatest bigint. */
+    @Mend("operator/scalar/ArraySliceFunction.slice")
+    public static Block slice(MethodHandle original, Type type, Block array, long from, long length) throws Throwable {
+        return (Block) original.invokeExact(type, array, from, Math.min(length, array.getPositionCount()));
     }
 
     /** With nothing to take away, the function would keep the duplicates. */

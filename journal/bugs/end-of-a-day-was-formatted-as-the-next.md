@@ -1,0 +1,15 @@
+# The last moment of a day was formatted as the next day
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** `date_format(TIMESTAMP '2020-12-31 23:59:59.9999', '%Y-%m-%d')` was `2021-01-01`, and so was `format_datetime`.
+
+**Cause.** Both round to milliseconds first.
+
+**Fix.** They cut the rest off, as `date` and `millisecond` do. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** The milliseconds that they print can be one less than before.

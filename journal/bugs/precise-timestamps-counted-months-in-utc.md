@@ -1,0 +1,15 @@
+# Between precise timestamps with a zone, days and months were counted in UTC
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** From May 1 to May 31 in Tokyo, `date_diff('month', ...)` was 1 with microseconds and 0 with milliseconds. Days differed across a change of the clocks.
+
+**Cause.** The function for precise timestamps ignores their zone.
+
+**Fix.** It calls the other function. About sixty more functions, operators and casts of times were compared at three precisions, and agreed. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.
