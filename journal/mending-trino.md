@@ -44,12 +44,12 @@ A reading of the rules that the generator does not reach bore that out. Within a
 
 ## A second search
 
-About a hundred more rules were read: those for expressions, aggregates, windows, row patterns, `UNNEST` and limits, with the pushing of predicates and their turning into ranges. So were the comparison of syntax trees, and our connector's pruning.
+About a hundred rules were read, some perhaps again: those for expressions, aggregates, windows, row patterns, `UNNEST` and limits, with the pushing of predicates and their turning into ranges. So were the comparison of syntax trees, and our connector's pruning.
 Not read were the rules that place exchanges, reorder joins, prune columns or push work into attached catalogs, the operators, and most functions.
 
 | Tried | Against | Found |
 |---|---|---|
-| About 3,700 filters and joins over 22 types with extreme values, on partitioned and bucketed tables | The same conditions as columns | Nothing |
+| About 3,400 filters and joins over 22 types with extreme values, on partitioned and bucketed tables | The same conditions as columns | Nothing |
 | Deletes and updates in later row groups, and after columns were dropped, added and renamed | Sums and counts | Nothing |
 | 500 random row patterns | A matcher that backtracks | Nothing |
 | 27 aggregates over moving frames | The same as groups | Nothing, but that a variance of 1e300 overflows in two ways |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 367, 341 are fixed and 26 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 373, 344 are fixed and 29 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -85,6 +85,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
 | WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
+| WRONG | [The last moment of a day was formatted as the next day](end-of-a-day-was-formatted-as-the-next.md) |  | fixed |
 | WRONG | [IN missed equal values whose bits differ, and IN and ALL took NaN for a number](equal-values-in-lists.md) | D10 | fixed |
 | WRONG | [A join on timestamps with zones, or on doubles, lost rows and showed the other side's value](equal-values-stood-in-for-each-other.md) |  | fixed |
 | WRONG | [Equal values were merged before a join's or a subquery's condition could tell them apart](equal-values-were-merged-before-a-condition.md) |  | fixed |
@@ -93,16 +94,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
 | WRONG | [A window's infinite range was wrong at an infinite key](infinite-range-missed-the-other-infinity.md) |  | fixed |
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
+| WRONG | [Several JSON functions round a fraction to a double's digits](json-fractions-are-read-as-doubles.md) |  | **open** |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
+| WRONG | [Equal JSON objects differ if their keys come in another order](json-objects-are-compared-as-texts.md) |  | **open** |
 | WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
 | WRONG | [A quotient of decimals that was too large became another number](large-quotient-became-another-number.md) |  | fixed |
 | WRONG | [In a LEFT JOIN LATERAL, an outer column that the subquery repeated kept its value for a row without a match](lateral-join-repeated-an-outer-column-without-a-match.md) |  | fixed |
 | WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
 | WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
+| WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
 | WRONG | [A constant NaN took the branch for NaN in a simple CASE](nan-took-its-own-branch-of-a-case.md) |  | fixed |
+| WRONG | [Between precise timestamps with a zone, days and months were counted in UTC](precise-timestamps-counted-months-in-utc.md) |  | fixed |
 | WRONG | [A window's range held the wrong rows near midnight, and beside a NaN](range-frame-missed-rows-near-midnight-or-nan.md) |  | fixed |
 | WRONG | [A right or full join with a LATERAL, an UNNEST or a JSON_TABLE repeated or lost rows](right-join-repeated-the-rows-of-a-lateral.md) |  | fixed |
 | WRONG | [Four or more sums of a CASE tested their conditions once for all equal values](row-of-sums-tested-its-conditions-once.md) |  | fixed |
@@ -128,6 +133,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
+| PROMISE | [A query that is stopped while it fills a shared cache fails those that wait for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | **open** |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
 | PROMISE | [TRY let the overflow of a cast or a division through](try-let-an-overflow-through.md) |  | fixed |
