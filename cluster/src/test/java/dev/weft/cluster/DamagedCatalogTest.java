@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -68,6 +70,22 @@ final class DamagedCatalogTest {
         }
     }
 
+    @Test
+    void aWorkersDamagedMemoryOfTheCatalogStopsNobodyAndIsWrittenAgain(@TempDir Path root) throws IOException {
+        try (var cluster = new TestCluster(root, 1, 1)) {
+            Path seen = cluster.directory(1).resolve("cluster/seen.json");
+            TestCluster.await("the worker to save what it has seen", () -> Files.exists(seen));
+            cluster.stop(1);
+            for (Harm harm : Harm.values()) {
+                harm.strike(seen);
+                cluster.start(1);
+                cluster.put(1, "key", harm.name());
+                cluster.stop(1);
+                assertThat(seen).content().contains("revision");
+            }
+        }
+    }
+
     /** Leaves the first gateway stopped and backed up, and returns its files. */
     private static List<Path> prepare(TestCluster cluster) throws IOException {
         int[] all = IntStream.range(0, cluster.gateways().size()).toArray();
@@ -81,6 +99,9 @@ final class DamagedCatalogTest {
         cluster.backUp(0);
         CatalogFiles files = CatalogFiles.of(cluster, 0);
         assertThat(files.images()).isNotEmpty();
-        return files.named("(?!in_use).*");
+        return Stream.concat(
+                        files.named("(?!in_use).*").stream(),
+                        Stream.of(files.cluster().resolve("lives.json")))
+                .toList();
     }
 }
