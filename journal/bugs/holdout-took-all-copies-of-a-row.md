@@ -10,8 +10,8 @@
 
 **Cause.** A row's side, and its rank in the held-out sample, were hashes of its values alone.
 
-**Fix.** `CREATE MODEL` estimates how much rows repeat (`Repetition`). If they do, or if a small source has only discrete columns and no id, scans group the rows and number their copies, and each copy gets a side and a rank of its own. The first copy keeps the old hash. This also makes the sample fair under a condition, and with `holdout_rows = 0`. For other sources [each job decides](holdout-keeps-copies-together-that-come-later.md). One that is worth over a million different rows keeps each row's copies together, unless [one row stands out](one-common-row-stayed-on-one-side.md). A feature that uses `current_date` still moves rows between the sides if there is no id.
+**Fix.** Scans [number the copies](numbering-copies-of-large-vectors-runs-out-of-memory.md) of each row, and each copy gets a side and a rank of its own. The first copy keeps the old hash. This also makes the sample fair under a condition, and with `holdout_rows = 0`. A feature that uses `current_date` still moves rows between the sides if there is no id.
 
-**Cost.** Such scans pay for a `GROUP BY`, and read whole vectors. The encoding gains `copies`, which keeps them together for old models; they should be created again.
+**Cost.** Each job with a holdout looks for repeated rows, and its scans send those between the nodes. The encoding gains `copies`, which keeps them together for old models; they should be created again.
 
 **Second look.** Run on arrays with NULL and NaN, maps, UUIDs, a sample weight and a `LIMIT`, and on models of ad0d0f4c, which trained on to their old bits. [A column without a name](unnamed-column-stopped-a-holdout-of-copies.md) and [a large join](numbered-copies-spoiled-the-slices.md) broke it, and both are mended.

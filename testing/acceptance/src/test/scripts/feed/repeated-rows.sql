@@ -32,6 +32,24 @@ DROP MODEL repeated_down;
 DROP TABLE upwards;
 DROP TABLE downwards;
 
+-- Copies are numbered among the same rows, and not among those that share a hash. Neither their order matters, nor that of a map's
+-- entries, nor whether a vector is stored or computed.
+CREATE VIEW thrice AS SELECT n, x, x[4] > 7 AS y FROM counts WHERE n < 25000;
+CREATE TABLE thrice_upwards AS SELECT x, MAP(ARRAY['a', 'b'], ARRAY[1, 2]) AS bag, y FROM thrice;
+> changed: 25000
+CREATE MODEL repeated_stored WITH (label = 'y', hidden = ARRAY[8], holdout = 0.3, holdout_rows = 2000) AS TABLE thrice_upwards;
+CREATE MODEL repeated_computed WITH (label = 'y', hidden = ARRAY[8], holdout = 0.3, holdout_rows = 2000)
+AS SELECT x, IF(n < 10000, MAP(ARRAY['a', 'b'], ARRAY[1, 2]), MAP(ARRAY['b', 'a'], ARRAY[2, 1])) AS bag, y FROM (TABLE thrice ORDER BY n DESC LIMIT 30000);
+-- quiet
+TRAIN MODEL repeated_stored TO VERSION 20;
+-- quiet
+TRAIN MODEL repeated_computed TO VERSION 20;
+SELECT count(*) AS alike FROM repeated_stored.versions JOIN repeated_computed.versions USING (version, fingerprint, holdout_loss) WHERE version = 20;
+> alike
+> 1
+DROP MODEL repeated_stored;
+DROP MODEL repeated_computed;
+
 -- Each held-out row is scored as itself, and so is each row of the sample of feature_importance.
 CREATE TABLE few AS SELECT n, x, x[4] > 7 AS y FROM counts WHERE n < 9826;
 > changed: 9826

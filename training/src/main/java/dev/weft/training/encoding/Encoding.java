@@ -43,12 +43,10 @@ public record Encoding(
     private static final int TERMS_GUESS = 32;
 
     public enum Copies {
-        /** They are on one side, and are drawn together or not at all. A model that is older than the other rules has this one. */
+        /** They are on one side, and are drawn together or not at all. A model that is older than the other rule has this one. */
         TOGETHER,
         /** Each is a row of its own. */
-        NUMBERED,
-        /** Each job numbers them if its own rows repeat so much that it matters, and otherwise keeps them together. */
-        NUMBERED_IF_COMMON
+        NUMBERED
     }
 
     /** The column by which batches are audited, and its SQL type. */
@@ -68,17 +66,18 @@ public record Encoding(
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
-        return holdingOut(split, copies);
-    }
-
-    public Encoding holdingOut(Optional<Holdout> split, Copies rule) {
         return new Encoding(
-                features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports, sampleWeight, rule);
-    }
-
-    /** Whether some copies of a row may be held out while the others are trained on. */
-    public boolean dividesCopies() {
-        return copies == Copies.NUMBERED && holdout.isPresent();
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                split,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                copies);
     }
 
     /** About how many of the fitted rows are trained on. */

@@ -17,11 +17,6 @@ public record SourceColumn(String name, String type, Kind kind) {
         UNSUPPORTED
     }
 
-    /** Whether it holds categories, whole numbers or dates. */
-    public boolean isDiscrete() {
-        return kind == Kind.CATEGORY || kind == Kind.DATE || type.matches("(tiny|small|big)int|integer");
-    }
-
     public static int positionOf(String name, List<SourceColumn> columns) {
         int[] found = IntStream.range(0, columns.size())
                 .filter(position -> columns.get(position).name().equalsIgnoreCase(name))

@@ -7,6 +7,7 @@ import com.google.common.io.ByteStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +71,7 @@ public record StoredRows(RowPage page, long[] copies) {
         }
     }
 
-    /** One row, without the number of its copies. */
+    /** One row, without the number of its copies. Terms are sorted, since equal maps can have their entries in any order. */
     public static byte[] write(List<SourceColumn> columns, RowPage page, int row) {
         ByteArrayDataOutput out = ByteStreams.newDataOutput();
         for (int position = 0; position < columns.size(); position++) {
@@ -110,6 +111,7 @@ public record StoredRows(RowPage page, long[] copies) {
         if (hasTermIds(column)) {
             List<TermId> terms = new ArrayList<>();
             cells.termIds(row, (id, weight) -> terms.add(new TermId(id, weight)));
+            terms.sort(Comparator.comparingLong(TermId::id).thenComparingDouble(TermId::weight));
             out.writeInt(terms.size());
             for (TermId term : terms) {
                 out.writeLong(term.id);
@@ -141,6 +143,7 @@ public record StoredRows(RowPage page, long[] copies) {
             case BAG -> {
                 List<Map.Entry<String, Double>> terms = new ArrayList<>();
                 cells.terms(row, (term, weight) -> terms.add(Map.entry(term, weight)));
+                terms.sort(Map.Entry.<String, Double>comparingByKey().thenComparing(Map.Entry.comparingByValue()));
                 out.writeInt(terms.size());
                 for (var term : terms) {
                     writeText(term.getKey(), out);

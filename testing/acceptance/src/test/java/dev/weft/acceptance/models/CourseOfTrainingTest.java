@@ -3,10 +3,11 @@ package dev.weft.acceptance.models;
 import static dev.weft.acceptance.models.Models.digest;
 import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,7 +129,6 @@ final class CourseOfTrainingTest {
 
     /** Only 50 rows with four copies each have a weight, and the model does not move, so its loss tells which of them are held out. */
     @Test
-    @KnownBug(value = "copies-change-sides-when-other-rows-repeat", failsWith = "the loss once another row repeats")
     void copiesKeepTheirSidesWhenAnotherRowBeginsToRepeat() {
         sql.execute("""
                 CREATE TABLE sides AS SELECT sin(IF(n > 4000, 4001 + n % 50, n)) AS x, IF(n > 4000, n % 50, 0) AS y, IF(n > 4000, 1, 0) AS trust
@@ -146,6 +146,26 @@ final class CourseOfTrainingTest {
         assertThat(row(sql, "TRAIN MODEL sided TO VERSION 3").get("holdout_loss"))
                 .as("the loss once another row repeats")
                 .isEqualTo(first);
+    }
+
+    /**
+     * Only the ten copies of a row with y = 0 and the ten of one with y = 1 have a weight. The model predicts 0, so its loss is the
+     * share of the latter among those held out, which is 0, 1/2 or 1 if copies stay together.
+     */
+    @Test
+    void aFewCopiesAmongManySingleRowsAreDividedToo() {
+        sql.execute("""
+                CREATE TABLE few AS SELECT IF(n > 20, n, 0) AS x, IF(n <= 10, 1, 0) AS y, IF(n > 20, 0, 1) AS trust, CAST(NULL AS bigint) AS id
+                FROM TABLE(sequence(1, 40000)) t(n)""");
+        for (String id : List.of("", "id = 'id',")) {
+            sql.execute("""
+                    CREATE OR REPLACE MODEL divided WITH (label = 'y', task = 'regression', sample_weight = 'trust', holdout = 0.5, holdout_rows = 0, %s
+                        validate_every = 1, standardize = false, standardize_label = false, hidden = ARRAY[], optimizer = 'sgd', learning_rate = 1e-30)
+                    AS SELECT x, y, trust %s FROM few""".formatted(id, id.isEmpty() ? "" : ", id"));
+            assertThat(((Number) row(sql, "TRAIN MODEL divided TO VERSION 1").get("holdout_loss")).doubleValue())
+                    .isStrictlyBetween(0.05, 0.95)
+                    .isNotCloseTo(0.5, within(0.01));
+        }
     }
 
     private static void create(String model, String options) {

@@ -29,8 +29,6 @@ public final class EncodingFitter {
     /** A value that fewer than one row in this many has is rare. */
     private static final int RARITY = 100_000;
 
-    private static final int ROWS_THAT_SHOW_REPEATS = 100_000;
-
     /** Orders text as SQL does. */
     private static final Comparator<String> TEXT_ORDER =
             Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
@@ -94,18 +92,7 @@ public final class EncodingFitter {
                 exampleBytes,
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
-                profile.repeatsRows() || willRepeatRows()
-                        ? Encoding.Copies.NUMBERED
-                        : Encoding.Copies.NUMBERED_IF_COMMON);
-    }
-
-    /** Whether a source that is still too small to show repeats has only the kinds of column in which they come as it grows. */
-    private boolean willRepeatRows() {
-        ColumnRoles roles = profile.roles();
-        return !roles.hasId()
-                && roles.embedded().isEmpty()
-                && profile.rows() < ROWS_THAT_SHOW_REPEATS
-                && roles.columns().stream().allMatch(SourceColumn::isDiscrete);
+                Encoding.Copies.NUMBERED);
     }
 
     private SourceColumn column(int position) {

@@ -7,7 +7,6 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
-import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
@@ -38,9 +37,6 @@ public final class SourceProfile {
 
     @JsonProperty
     private final List<Summary> summaries;
-
-    @JsonProperty
-    private Repetition repetition = new Repetition();
 
     @JsonProperty
     private long rows;
@@ -74,10 +70,6 @@ public final class SourceProfile {
         int[] labelled = labelledRows(page);
         rows += labelled.length;
         skippedRows += page.size() - labelled.length;
-        long[] contents = RowHashes.ofEach(page);
-        for (int row : labelled) {
-            repetition.add(contents[row]);
-        }
         for (int column = 0; column < summaries.size(); column++) {
             summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
         }
@@ -109,7 +101,6 @@ public final class SourceProfile {
     public void add(SourceProfile other) {
         rows += other.rows;
         skippedRows += other.skippedRows;
-        repetition.add(other.repetition);
         for (int column = 0; column < summaries.size(); column++) {
             Summary theirs = other.summaries.get(column);
             summaries.get(column).values().add(theirs.values());
@@ -138,10 +129,6 @@ public final class SourceProfile {
 
     long skippedRows() {
         return skippedRows;
-    }
-
-    boolean repeatsRows() {
-        return repetition.skewsSamples(rows);
     }
 
     private int[] labelledRows(RowPage page) {

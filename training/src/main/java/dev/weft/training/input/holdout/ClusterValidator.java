@@ -83,15 +83,12 @@ public final class ClusterValidator implements Validator {
     private final Store store;
     private final Scorers scorers;
     private final SourceEngine sourceEngine;
-    private final CopyNumbering numbering;
 
-    public ClusterValidator(
-            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, CopyNumbering numbering) {
+    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
-        this.numbering = numbering;
         node.rpc().handle(SCORE, this::scoreOnOwnThreads);
     }
 
@@ -112,7 +109,7 @@ public final class ClusterValidator implements Validator {
 
     private FileRef draw(TrainingRecipe recipe, Lease lease) {
         ModelOptions options = recipe.model().options();
-        Encoding encoding = encodingOfScans(recipe);
+        Encoding encoding = recipe.model().encoding(store);
 
         int wanted = options.validation().orElseThrow().rowsToDraw(options.batchSize());
         int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, wanted);
@@ -237,11 +234,9 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
-        Encoding fitted = recipe.model().encoding(store);
-        // All rows that meet a condition are scored, whether their copies are numbered or not.
-        Encoding encoding = fitted.holdout().isPresent() ? encodingOfScans(recipe) : fitted;
+        Encoding encoding = recipe.model().encoding(store);
         var task = new SourceScan.Validate(
-                new Scorers.Subject(recipe.model(), version), encoding.columns(), encoding.dividesCopies());
+                new Scorers.Subject(recipe.model(), version), encoding.columns(), CopyNumbering.forSides(encoding));
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
         try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {
@@ -251,10 +246,6 @@ public final class ClusterValidator implements Validator {
             throw new FeedException(NO_ROWS);
         }
         return (float) total.loss();
-    }
-
-    private Encoding encodingOfScans(TrainingRecipe recipe) {
-        return numbering.settle(recipe.model().encoding(store), heldOutSource(recipe));
     }
 
     private static FrozenQuery heldOutSource(TrainingRecipe recipe) {

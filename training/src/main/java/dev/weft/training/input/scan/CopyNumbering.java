@@ -1,60 +1,38 @@
 package dev.weft.training.input.scan;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import dev.weft.cluster.ClusterNode;
+import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.Encoding.Copies;
-import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.fit.Repetition;
-import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.RowPage;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Decides whether one job's scans number the copies of its rows, for a model that leaves this to its jobs. The answer follows from
- * the frozen rows alone, in whatever order they are read. So it is not stored: any gateway finds the same at any time.
+ * Asks a scan to number the copies of each row from 0. A copy's side of a holdout, and its rank among the held-out rows, follow
+ * from its values and its number alone.
+ *
+ * @param columns those in which copies are equal, in the order in which a scan reads them
  */
-public final class CopyNumbering {
-    private static final int SOURCES_KEPT = 64;
-
-    private record Rows(FrozenQuery source, List<String> columns, Optional<PredictionTarget> target) {}
-
-    private final ClusterNode node;
-    private final SourceEngine sourceEngine;
-    private final Cache<Rows, Copies> decided =
-            CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
-
-    public CopyNumbering(ClusterNode node, SourceEngine sourceEngine) {
-        this.node = node;
-        this.sourceEngine = sourceEngine;
+public record CopyNumbering(List<String> columns, Optional<String> id, Optional<Holdout> holdout) {
+    /** What a scan for the held-out rows needs. It is empty for a model that is older than the numbering. */
+    static Optional<CopyNumbering> forSampling(Encoding encoding) {
+        return encoding.copies() == Encoding.Copies.NUMBERED
+                ? Optional.of(new CopyNumbering(
+                        encoding.columns(), encoding.id().map(Encoding.Id::column), encoding.holdout()))
+                : Optional.empty();
     }
 
-    /** The encoding with the rule that these rows need. It runs on a gateway, and may scan them. */
-    public Encoding settle(Encoding encoding, FrozenQuery source) {
-        if (encoding.copies() != Copies.NUMBERED_IF_COMMON) {
-            return encoding;
-        }
-        var rows = new Rows(source, encoding.columns(), encoding.target());
-        Copies rule = decided.getIfPresent(rows);
-        if (rule == null) {
-            rule = repeatsRows(encoding, source) ? Copies.NUMBERED : Copies.TOGETHER;
-            decided.put(rows, rule);
-        }
-        return encoding.holdingOut(encoding.holdout(), rule);
+    /** What a scan needs to find each row's side. Under a condition the query finds that by itself. */
+    public static Optional<CopyNumbering> forSides(Encoding encoding) {
+        return forSampling(encoding).filter(numbering -> numbering.holdout.isPresent());
     }
 
-    private boolean repeatsRows(Encoding encoding, FrozenQuery source) {
-        var bothSides = new SourceScan.Count(encoding.holdingOut(Optional.empty()), new long[0]);
-        var repetition = new Repetition();
-        var rows = new LongAdder();
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, source, bothSides)) {
-            scan.forEachReport(CountResult.class, (_, counted) -> {
-                repetition.add(counted.repetition());
-                rows.add(counted.rows());
-            });
+    /** Whether anything depends on a row's number. Nothing does if its id has it trained on. */
+    public boolean matters(RowPage rows, int row) {
+        if (id.isEmpty() || holdout.isEmpty()) {
+            return true;
         }
-        return repetition.skewsSamples(rows.sum());
+        Cells ids = rows.column(columns.indexOf(id.get()));
+        return ids.isNull(row) || holdout.get().takes(ids.hash(row));
     }
 }

@@ -4,7 +4,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.fit.Repetition;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.RepeatedRows;
 import java.util.Arrays;
@@ -23,7 +22,6 @@ final class CountCollector implements ScanCollector {
     private final SourceScan.Count count;
     private final LongAdder usable = new LongAdder();
     private final Map<Suspect, Long> copies = new ConcurrentHashMap<>();
-    private final Repetition repetition = new Repetition();
 
     CountCollector(SourceScan.Count count) {
         this.count = count;
@@ -32,26 +30,14 @@ final class CountCollector implements ScanCollector {
     @Override
     public ScanLane open(List<SourceColumn> columns) {
         ExampleReader reader = new ExampleReader(count.encoding(), columns);
-        var ofLane = new Repetition();
-        return new ScanLane() {
-            @Override
-            public void add(RowPage rows) {
-                count(rows, reader, ofLane);
-            }
-
-            @Override
-            public void finish() {
-                merge(ofLane);
-            }
-        };
+        return rows -> count(rows, reader);
     }
 
-    private void count(RowPage rows, ExampleReader reader, Repetition ofLane) {
+    private void count(RowPage rows, ExampleReader reader) {
         long[] contents = RowHashes.ofEach(rows);
         for (int row = 0; row < rows.size(); row++) {
             if (reader.isUsable(rows, row)) {
                 usable.increment();
-                ofLane.add(contents[row]);
                 if (Arrays.binarySearch(count.suspects(), contents[row]) >= 0) {
                     copies.merge(new Suspect(contents[row], reader.digest(rows, row)), 1L, Long::sum);
                 }
@@ -63,17 +49,12 @@ final class CountCollector implements ScanCollector {
         }
     }
 
-    private synchronized void merge(Repetition part) {
-        repetition.add(part);
-    }
-
     @Override
-    public synchronized byte[] report() {
+    public byte[] report() {
         return Json.toBytes(new CountResult(
                 usable.sum(),
                 copies.entrySet().stream()
                         .map(row -> new RepeatedRows.Tally(row.getKey().content, row.getKey().digest, row.getValue()))
-                        .toList(),
-                repetition));
+                        .toList()));
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.fit.Repetition;
 import dev.weft.training.input.order.RepeatedRows;
 import java.util.List;
 
@@ -9,6 +8,5 @@ import java.util.List;
  *
  * @param rows all rows that can be trained on
  * @param suspects the different rows that have one of the hashes that were asked for
- * @param repetition of the rows that can be trained on
  */
-public record CountResult(long rows, List<RepeatedRows.Tally> suspects, Repetition repetition) {}
+public record CountResult(long rows, List<RepeatedRows.Tally> suspects) {}

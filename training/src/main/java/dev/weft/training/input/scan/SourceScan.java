@@ -11,7 +11,7 @@ import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * What every node of a scan is told.
@@ -19,16 +19,6 @@ import java.util.stream.Stream;
  * @param id unguessable, and new for every attempt
  */
 public record SourceScan(String id, Task task) {
-    /** The column that numbers the copies of each row from 0, for a task that {@linkplain Task#numbersCopies asks for that}. */
-    public static final String COPY = "$copy";
-
-    /** The names of the columns that the nodes are handed, in their order. */
-    public List<String> columns() {
-        return task.numbersCopies()
-                ? Stream.concat(task.columns().stream(), Stream.of(COPY)).toList()
-                : task.columns();
-    }
-
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({
         @Type(Survey.class),
@@ -46,9 +36,9 @@ public record SourceScan(String id, Task task) {
             return false;
         }
 
-        /** Whether the task must tell the copies of a row from each other. */
-        default boolean numbersCopies() {
-            return false;
+        /** Is present if the task must tell the copies of a row from each other. */
+        default Optional<CopyNumbering> numbering() {
+            return Optional.empty();
         }
     }
 
@@ -63,8 +53,8 @@ public record SourceScan(String id, Task task) {
     /** Counts all rows, and the copies of some that are given by their hashes in ascending order. */
     public record Count(Encoding encoding, long[] suspects) implements Task {
         @Override
-        public boolean numbersCopies() {
-            return encoding.dividesCopies();
+        public Optional<CopyNumbering> numbering() {
+            return CopyNumbering.forSides(encoding);
         }
 
         @Override
@@ -97,8 +87,8 @@ public record SourceScan(String id, Task task) {
         private static final int FEW_IS_ONE_IN = 8;
 
         @Override
-        public boolean numbersCopies() {
-            return encoding.dividesCopies();
+        public Optional<CopyNumbering> numbering() {
+            return CopyNumbering.forSides(encoding);
         }
 
         @Override
@@ -124,8 +114,8 @@ public record SourceScan(String id, Task task) {
         }
 
         @Override
-        public boolean numbersCopies() {
-            return encoding.copies() == Encoding.Copies.NUMBERED;
+        public Optional<CopyNumbering> numbering() {
+            return CopyNumbering.forSampling(encoding);
         }
 
         @Override
@@ -140,7 +130,8 @@ public record SourceScan(String id, Task task) {
     }
 
     /** Scores the held-out rows. */
-    public record Validate(Scorers.Subject subject, List<String> columns, boolean numbersCopies) implements Task {}
+    public record Validate(Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering)
+            implements Task {}
 
     /** What is spooled of a row. */
     public enum Payload {

@@ -93,13 +93,12 @@ public final class SourceScanner {
 
     public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
         Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> new Share(collector(scan), new AtomicLong()));
-        boolean numbered = scan.task().numbersCopies();
-        ScanLane lane = share.collector().open(numbered ? columns.subList(0, columns.size() - 1) : columns);
+        ScanLane lane = share.collector().open(columns);
         return new ScanLane() {
             @Override
             public void add(RowPage rows) {
                 share(scan.id()).rows().addAndGet(rows.size());
-                lane.add(numbered ? rows.numberedByLastColumn() : rows);
+                lane.add(rows);
             }
 
             @Override

@@ -17,7 +17,6 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
-import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.CountResult;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
@@ -51,7 +50,6 @@ public final class ClusterFeeds implements Feeds {
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final SourceScanner scanner;
-    private final CopyNumbering numbering;
 
     /** @param scratch a directory for temporary files, which vanish with the process */
     public ClusterFeeds(ClusterNode node, Store store, Scorers scorers, Path scratch, SourceEngine sourceEngine) {
@@ -59,7 +57,6 @@ public final class ClusterFeeds implements Feeds {
         this.store = store;
         this.sourceEngine = sourceEngine;
         sizes = new SourceSizes(sourceEngine);
-        numbering = new CopyNumbering(node, sourceEngine);
         try {
             this.scratch = Files.createDirectories(scratch);
         } catch (IOException e) {
@@ -70,10 +67,6 @@ public final class ClusterFeeds implements Feeds {
 
     public SourceScanner scanner() {
         return scanner;
-    }
-
-    public CopyNumbering numbering() {
-        return numbering;
     }
 
     @Override
@@ -108,7 +101,7 @@ public final class ClusterFeeds implements Feeds {
     public long countRows(FeedSpec spec) {
         long rows = persistently(() -> {
             LongAdder total = new LongAdder();
-            var task = new SourceScan.Count(encodingOfScans(spec), new long[0]);
+            var task = new SourceScan.Count(spec.encoding(), new long[0]);
             try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
                 scanResult.forEachReport(CountResult.class, (_, counted) -> total.add(counted.rows()));
             }
@@ -133,18 +126,8 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, SourceScan.Payload payload) {
-        return new SpooledFeed(
-                store,
-                spec,
-                new SourceSampler(node, sourceEngine, sizes, spec, () -> encodingOfScans(spec), payload),
-                () -> (int) node.membership().alive().stream()
-                        .filter(Member::takesWork)
-                        .count());
-    }
-
-    /** Without a share, it does not matter to training whether copies are numbered. */
-    private Encoding encodingOfScans(FeedSpec spec) {
-        return spec.encoding().holdout().isEmpty() ? spec.encoding() : numbering.settle(spec.encoding(), spec.source());
+        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload), () -> (int)
+                node.membership().alive().stream().filter(Member::takesWork).count());
     }
 
     @Override

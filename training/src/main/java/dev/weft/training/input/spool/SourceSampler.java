@@ -1,9 +1,7 @@
 package dev.weft.training.input.spool;
 
-import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.store.Lease;
-import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.RepeatFinder;
 import dev.weft.training.input.order.RepeatedRows;
@@ -17,7 +15,6 @@ import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * Scans a source for the rows of some iterations. It is not thread-safe.
@@ -37,7 +34,6 @@ final class SourceSampler {
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final FeedSpec spec;
-    private final Supplier<Encoding> encodingOfScans;
     private final SourceScan.Payload payload;
     private final BatchShape shape;
 
@@ -46,19 +42,12 @@ final class SourceSampler {
     private Optional<RepeatedRows> repeats = Optional.empty();
     private long marginFactor = 1;
 
-    /** @param encodingOfScans gives the spec's encoding once its rule for copies is settled, which may take a scan */
     SourceSampler(
-            ClusterNode node,
-            SourceEngine sourceEngine,
-            SourceSizes sizes,
-            FeedSpec spec,
-            Supplier<Encoding> encodingOfScans,
-            SourceScan.Payload payload) {
+            ClusterNode node, SourceEngine sourceEngine, SourceSizes sizes, FeedSpec spec, SourceScan.Payload payload) {
         this.node = node;
         this.sourceEngine = sourceEngine;
         this.sizes = sizes;
         this.spec = spec;
-        this.encodingOfScans = Suppliers.memoize(encodingOfScans::get);
         this.payload = payload;
         shape = BatchShape.of(spec);
         rows = sizes.guess(spec);
@@ -94,7 +83,7 @@ final class SourceSampler {
             margin += (long) Math.min(GUESS_ERROR * to, Math.max(to - from, 1e5));
         }
         return new SourceScan.Draw(
-                encodingOfScans.get(),
+                spec.encoding(),
                 payload,
                 shuffle,
                 SegmentRange.around(shuffle, rows, from, to, margin),
@@ -156,8 +145,8 @@ final class SourceSampler {
         long[] suspects = RepeatFinder.suspects(shuffle(), census);
         var totals = new RepeatedRows.Totals();
         if (suspects.length > 0) {
-            try (ScanResult scanResult = ScanResult.of(
-                    node, sourceEngine, spec.source(), new SourceScan.Count(encodingOfScans.get(), suspects))) {
+            try (ScanResult scanResult =
+                    ScanResult.of(node, sourceEngine, spec.source(), new SourceScan.Count(spec.encoding(), suspects))) {
                 scanResult.forEachReport(
                         CountResult.class, (_, counted) -> counted.suspects().forEach(totals::add));
             }

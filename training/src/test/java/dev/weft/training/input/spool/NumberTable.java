@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
@@ -51,19 +52,18 @@ final class NumberTable implements SourceEngine {
         }
         Collections.shuffle(starts);
         List<String> nodes = List.copyOf(scanners.keySet());
-        int[] copyNumbers = scan.task().numbersCopies() ? copyNumbers() : new int[0];
-        List<SourceColumn> columns = new ArrayList<>(columns(source));
-        if (scan.task().numbersCopies()) {
-            columns.add(new SourceColumn(SourceScan.COPY, "bigint", SourceColumn.Kind.NUMBER));
-        }
+        Optional<int[]> copyNumbers = scan.task().numbering().map(_ -> copyNumbers());
+        List<SourceColumn> columns = columns(source);
         Map<String, Long> counts = new HashMap<>();
         for (int page = 0; page < starts.size(); page++) {
             String node = nodes.get(page % nodes.size());
             int size = Math.min(PAGE_ROWS, rows - starts.get(page));
             ScanLane lane = scanners.get(node).open(scan, columns);
-            List<Cells> cells = new ArrayList<>(Collections.nCopies(width, new Numbers(starts.get(page), values)));
-            cells.add(new Numbers(starts.get(page), row -> copyNumbers[row]));
-            lane.add(new RowPage(size, cells.subList(0, columns.size())));
+            int start = starts.get(page);
+            lane.add(new RowPage(
+                    size,
+                    Collections.nCopies(width, new Numbers(start, values)),
+                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row]))));
             lane.finish();
             counts.merge(node, (long) size, Long::sum);
         }

@@ -28,9 +28,11 @@ public final class FeedExtension implements Extension {
 
     public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
-        validator = new ClusterValidator(node, store, scorers, database, feeds.numbering());
+        validator = new ClusterValidator(node, store, scorers, database);
         functions = List.of(
-                new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningScan),
+                new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
+                new HashesFunction(store, database::runningStep),
+                new RepeatsFunction(store, database::runningStep),
                 new TrainingBatchFunction(
                         store, feeds, name -> database.queries().type(name)));
     }

@@ -1,6 +1,5 @@
 package dev.weft.sql.models.input;
 
-import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Finished.FINISHED;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.produced;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
@@ -8,38 +7,39 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
-import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.SelectiveHandle;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
 import io.trino.spi.Page;
-import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification.DescribedTable;
-import io.trino.spi.function.table.TableArgument;
-import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import io.trino.spi.type.Type;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Hands its input to the scanner of whichever node produced it, and returns only the node's id and a count. Its input
@@ -48,44 +48,44 @@ import java.util.function.Function;
 public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
     static final String NAME = "feed_scan";
 
-    private static final String SCAN = "SCAN";
-    private static final String INPUT = "INPUT";
     private static final List<Type> RESULT_TYPES = List.of(VARCHAR, BIGINT);
 
     /**
      * @param scan as JSON
+     * @param numbered whether the last column has the numbers of the rows' copies
+     * @param passedOver the rows that other steps of the scan hand over
      * @param stubs the positions of the columns that come as stubs
      */
-    public record Handle(String scan, InputColumns input, boolean wantsStubs, Set<Integer> stubs)
+    public record Handle(
+            String scan,
+            InputColumns input,
+            boolean numbered,
+            Buckets passedOver,
+            boolean wantsStubs,
+            Set<Integer> stubs)
             implements SelectiveHandle {
         @Override
         public Handle takingStubs(Set<Integer> columns) {
-            return new Handle(scan, input, wantsStubs, columns);
+            return new Handle(scan, input, numbered, passedOver, wantsStubs, columns);
         }
     }
 
     private final Store store;
     private final String nodeId;
     private final SourceScanner scanner;
-    private final Function<String, Optional<SourceScan>> runningScans;
+    private final Function<String, Optional<ScanStep>> running;
 
-    ScanFunction(
-            String nodeId, Store store, SourceScanner scanner, Function<String, Optional<SourceScan>> runningScans) {
+    ScanFunction(String nodeId, Store store, SourceScanner scanner, Function<String, Optional<ScanStep>> running) {
         super(
                 NAME,
                 Handle.class,
-                List.of(
-                        Arguments.required(SCAN, VARCHAR),
-                        TableArgumentSpecification.builder()
-                                .name(INPUT)
-                                .rowSemantics()
-                                .build()),
+                ScanStep.ARGUMENTS,
                 new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)),
                 "Hands a source to the feed; for internal use");
         this.store = store;
         this.nodeId = nodeId;
         this.scanner = scanner;
-        this.runningScans = runningScans;
+        this.running = running;
     }
 
     @Override
@@ -94,35 +94,40 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        SourceScan scan = Arguments.text(arguments, SCAN)
-                .flatMap(runningScans)
-                .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, NAME + " is for the database's own use"));
-        InputColumns input =
-                UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), scan.columns()));
+        ScanStep step = ScanStep.of(NAME, arguments, running);
+        SourceScan.Task task = step.scan().task();
+        List<String> columns = new ArrayList<>(task.columns());
+        if (step.numbered()) {
+            columns.add(ScanStep.COPY);
+        }
+        InputColumns input = ScanStep.input(arguments, columns);
+        Buckets passedOver = step.numbered() ? Buckets.NONE : step.repeated();
         return TableFunctionAnalysis.builder()
-                .requiredColumns(INPUT, input.positions())
-                .handle(new Handle(Json.write(scan), input, scan.task().encodesFewRows(), Set.of()))
+                .requiredColumns(ScanStep.INPUT, input.positions())
+                .handle(new Handle(
+                        Json.write(step.scan()), input, step.numbered(), passedOver, task.encodesFewRows(), Set.of()))
                 .build();
     }
 
     @Override
     protected TableFunctionProcessorProvider processors(Handle handle) {
-        InputColumns input = handle.input();
         SourceScan scan = Json.read(handle.scan(), SourceScan.class);
-        return Processors.streaming(() ->
-                new Processor(input, handle.stubs(), UserErrors.reported(() -> scanner.open(scan, input.columns()))));
+        List<SourceColumn> columns =
+                handle.input().columns().subList(0, scan.task().columns().size());
+        return Processors.streaming(
+                () -> new Processor(handle, UserErrors.reported(() -> scanner.open(scan, columns))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {
-        private final InputColumns columns;
-        private final Map<Integer, VectorStubs.Fetcher> fetchers = new HashMap<>();
+        private final Handle handle;
+        private final Map<Integer, VectorStubs.Fetcher> fetchers;
         private final ScanLane lane;
         private long rows;
         private boolean reported;
 
-        Processor(InputColumns columns, Set<Integer> stubs, ScanLane lane) {
-            stubs.forEach(column -> fetchers.put(column, new VectorStubs.Fetcher(store::read)));
-            this.columns = columns;
+        Processor(Handle handle, ScanLane lane) {
+            this.handle = handle;
+            fetchers = InputColumns.fetchers(handle.stubs(), store);
             this.lane = lane;
         }
 
@@ -133,9 +138,21 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         }
 
         private TableFunctionProcessorState add(Page page) {
-            lane.add(columns.rows(page, fetchers));
-            rows += page.getPositionCount();
+            RowPage taken = handle.input().rows(withoutPassedOver(page), fetchers);
+            lane.add(handle.numbered() ? taken.numberedByLastColumn() : taken);
+            rows += taken.size();
             return usedInput();
+        }
+
+        private Page withoutPassedOver(Page page) {
+            if (handle.passedOver().isEmpty()) {
+                return page;
+            }
+            long[] hashes = RowHashes.ofEach(handle.input().rows(page, fetchers));
+            int[] kept = IntStream.range(0, hashes.length)
+                    .filter(row -> !handle.passedOver().contains(hashes[row]))
+                    .toArray();
+            return kept.length == hashes.length ? page : page.getPositions(kept, 0, kept.length);
         }
 
         private TableFunctionProcessorState finish() {

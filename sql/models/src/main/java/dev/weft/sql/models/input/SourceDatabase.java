@@ -1,11 +1,13 @@
 package dev.weft.sql.models.input;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
-import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -14,6 +16,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.SuspectFailure;
+import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
@@ -84,14 +87,24 @@ final class SourceDatabase implements SourceEngine {
     /** A source that would fit in memory even if its rows were this wide is small: it is not worth planning twice, or joining on hundreds of nodes. */
     private static final int WIDE_ROW_BYTES = 1000;
 
-    private final Map<String, SourceScan> running = new ConcurrentHashMap<>();
+    private static final int SOURCES_KEPT = 64;
+
+    private record NumberedSource(FrozenQuery source, CopyNumbering numbering) {}
+
+    /** Spares a job's later scans the counting. They would find the same, so nothing is stored. */
+    private final Cache<NumberedSource, RepeatedHashes> counted =
+            CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
+
+    /** The query that each scan is at, by the scan's id. */
+    private final Map<String, ScanStep> running = new ConcurrentHashMap<>();
+
     private volatile InternalQueries queries;
 
     void connect(InternalQueries queries) {
         this.queries = queries;
     }
 
-    Optional<SourceScan> runningScan(String id) {
+    Optional<ScanStep> runningStep(String id) {
         return Optional.ofNullable(running.get(id));
     }
 
@@ -161,53 +174,64 @@ final class SourceDatabase implements SourceEngine {
             awaitStartingNodes();
         }
         Map<String, Long> rowsByNode = new HashMap<>();
-        running.put(scan.id(), scan);
-        try {
-            for (String slice : queriesOf(source, scan.task())) {
-                String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
-                        .formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), slice);
-                counts(source, sql).forEach((node, rows) -> rowsByNode.merge(node, rows, Long::sum));
+        RepeatedHashes repeated = repeatedHashes(source, scan);
+        boolean numbers = !repeated.all().isEmpty();
+        var singleRows = new ScanStep(scan, repeated.all(), false);
+        for (String slice : numbers
+                ? slicesWithWholeCopies(source, scan)
+                : slices(source, source.query().sql())) {
+            handOver(source, singleRows, slice, rowsByNode);
+            for (Buckets part : repeated.parts(queries().heldBytesMax())) {
+                var step = new ScanStep(scan, part, true);
+                handOver(source, step, RepeatsFunction.numbered(step, slice), rowsByNode);
             }
-            return rowsByNode;
+        }
+        return rowsByNode;
+    }
+
+    private void handOver(FrozenQuery source, ScanStep step, String rows, Map<String, Long> rowsByNode) {
+        run(source, step, "SELECT * FROM " + step.call(ScanFunction.NAME, rows))
+                .forEach(row -> rowsByNode.merge((String) row.get(0), (Long) row.get(1), Long::sum));
+    }
+
+    private List<List<Object>> run(FrozenQuery source, ScanStep step, String sql) {
+        running.put(step.scan().id(), step);
+        try {
+            return rows(source, sql);
         } finally {
-            running.remove(scan.id());
+            running.remove(step.scan().id());
         }
     }
 
-    /**
-     * Returns queries that together give a task's rows. Copies are numbered within each slice, so that the numbering cannot make the
-     * slices worse. Only the columns that make rows copies are there to slice by, so all copies of a row are in one slice.
-     */
-    private List<String> queriesOf(FrozenQuery source, SourceScan.Task task) {
-        if (!task.numbersCopies()) {
-            return slices(source, source.query().sql());
-        }
-        String rows = "SELECT %s FROM (\n%s\n)"
-                .formatted(
-                        quoted(task.columns()),
-                        withColumnsNamed(source, source.query().sql()));
-        return slices(source, rows).stream()
-                .map(slice -> withCopiesNumbered(slice, task.columns()))
-                .toList();
+    /** Finds the rows that need numbers. Every other row is its own first copy, and is handed over where it is read. */
+    private RepeatedHashes repeatedHashes(FrozenQuery source, SourceScan scan) {
+        Optional<NumberedSource> key = scan.task().numbering().map(numbering -> new NumberedSource(source, numbering));
+        return key.map(counted::getIfPresent).orElseGet(() -> {
+            var repeated = new RepeatedHashes();
+            if (key.isPresent()) {
+                var step = new ScanStep(scan, Buckets.NONE, false);
+                for (String slice : slicesWithWholeCopies(source, scan)) {
+                    run(source, step, RepeatedHashes.query(step.call(HashesFunction.NAME, slice)))
+                            .forEach(repeated::add);
+                }
+                counted.put(key.get(), repeated);
+            }
+            return repeated;
+        });
+    }
+
+    /** Only the columns that make rows copies are there to slice by, so all copies of a row are in one slice. */
+    private List<String> slicesWithWholeCopies(FrozenQuery source, SourceScan scan) {
+        return slices(
+                source,
+                "SELECT %s FROM (\n%s\n)"
+                        .formatted(
+                                quoted(scan.task().columns()),
+                                withColumnsNamed(source, source.query().sql())));
     }
 
     private boolean isLarge(FrozenQuery source) {
         return (double) storedRows(source) * WIDE_ROW_BYTES > queries().heldBytesMax();
-    }
-
-    /**
-     * Adds the column {@link SourceScan#COPY}. The copies are counted and then made again, which takes memory only for the
-     * different rows. A sequence has at most 10,000 elements, so a number is put together from three.
-     */
-    private static String withCopiesNumbered(String rows, List<String> columns) {
-        return """
-                SELECT %1$s, "$high" + "$middle" + "$low" AS %2$s
-                FROM (SELECT %1$s, count(*) - 1 AS "$last" FROM (
-                %3$s
-                ) GROUP BY %1$s)
-                CROSS JOIN UNNEST(sequence(0, "$last", 100000000)) AS high("$high")
-                CROSS JOIN UNNEST(sequence(0, least("$last" - "$high", 99999999), 10000)) AS middle("$middle")
-                CROSS JOIN UNNEST(sequence(0, least("$last" - "$high" - "$middle", 9999))) AS low("$low")""".formatted(quoted(columns), quoted(SourceScan.COPY), rows);
     }
 
     /** The same rows, in a form in which a query around them can name any column, also one that was given no name. */
@@ -277,12 +301,16 @@ final class SourceDatabase implements SourceEngine {
     }
 
     private Map<String, Long> counts(FrozenQuery source, String sql) {
+        return rows(source, sql).stream()
+                .collect(Collectors.toMap(row -> (String) row.get(0), row -> (Long) row.get(1), Long::sum));
+    }
+
+    private List<List<Object>> rows(FrozenQuery source, String sql) {
         Map<String, String> properties = new HashMap<>(PROPERTIES);
         if (!isLarge(source)) {
             properties.put(InternalQuery.JOINING_NODES, String.valueOf(InternalQuery.JOINING_NODES_USUAL));
         }
-        return translated(() -> queries().rows(statement(source, sql).with(properties))).stream()
-                .collect(Collectors.toMap(row -> (String) row.get(0), row -> (Long) row.get(1), Long::sum));
+        return translated(() -> queries().rows(statement(source, sql).with(properties)));
     }
 
     InternalQueries queries() {
@@ -327,7 +355,7 @@ final class SourceDatabase implements SourceEngine {
                         .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
     }
 
-    private static String quoted(List<String> names) {
+    static String quoted(List<String> names) {
         return names.stream().map(SourceDatabase::quoted).collect(Collectors.joining(", "));
     }
 

@@ -1,7 +1,6 @@
 package dev.weft.sql.models.input;
 
 import static io.trino.spi.type.BigintType.BIGINT;
-import static io.trino.spi.type.RealType.REAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,17 +11,18 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.statistics.DoubleRange;
-import io.trino.spi.type.ArrayType;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 final class SourceDatabaseTest {
@@ -51,9 +51,24 @@ final class SourceDatabaseTest {
     /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */
     @Test
     void theNumberingOfCopiesHasNoSayInHowASourceIsSliced() {
+        assertThat(queriesOfTwoScans(List.of(List.of(0L, 1L, 1L))))
+                .filteredOn(sql -> sql.contains(ScanStep.COPY))
+                .hasSize(2);
+    }
+
+    @Test
+    void aSourceWithoutCopiesIsCountedOnceAndNeverNumbered() {
+        assertThat(queriesOfTwoScans(List.of()))
+                .hasSize(3)
+                .noneMatch(sql -> sql.contains(ScanStep.COPY))
+                .filteredOn(sql -> sql.contains(HashesFunction.NAME))
+                .hasSize(1);
+    }
+
+    private static List<String> queriesOfTwoScans(List<List<Object>> repeatedHashes) {
         var description = new InternalQueries.Description(
                 List.of(new ColumnMetadata("k", BIGINT)), List.of(), List.of(), FrozenTables.NONE);
-        List<String> scans = new ArrayList<>();
+        List<String> queries = new ArrayList<>();
         SourceDatabase database = over((_, method, arguments) -> {
             String sql = arguments == null ? "" : ((InternalQuery) arguments[0]).sql();
             return switch (method.getName()) {
@@ -62,39 +77,22 @@ final class SourceDatabaseTest {
                 case "estimate" ->
                     new QueryEstimate(
                             0,
-                            sql.contains("GROUP BY") && !sql.contains("WHERE") ? 200 : 50,
+                            sql.contains("feed_") && !sql.contains("WHERE") ? 200 : 50,
                             0,
                             Map.of("k", new DoubleRange(0, 4)));
                 default -> {
-                    scans.add(sql);
-                    yield List.of();
+                    queries.add(sql);
+                    yield sql.contains(HashesFunction.NAME) ? repeatedHashes : List.of();
                 }
             };
         });
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
-        database.scan(
-                new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0),
-                new SourceScan("scan", new SourceScan.Validate(null, List.of("k"), true)));
-        assertThat(scans).singleElement().asString().contains(SourceScan.COPY);
-    }
-
-    /** Real nodes run out of memory on such a query only with hundreds of megabytes of vectors, so this looks at the query. */
-    @Test
-    @KnownBug(value = "numbering-copies-of-large-vectors-runs-out-of-memory", failsWith = "what the scan groups by")
-    void copiesAreNumberedWithoutHoldingTheirVectors() {
-        var description = new InternalQueries.Description(
-                List.of(new ColumnMetadata("pixels", new ArrayType(REAL))), List.of(), List.of(), FrozenTables.NONE);
-        List<String> scans = new ArrayList<>();
-        SourceDatabase database = over((_, method, arguments) -> switch (method.getName()) {
-            case "heldBytesMax" -> 100.0;
-            case "describe" -> description;
-            default -> {
-                scans.add(((InternalQuery) arguments[0]).sql());
-                yield List.of();
-            }
-        });
-        database.scan(TODAYS, new SourceScan("scan", new SourceScan.Validate(null, List.of("pixels"), true)));
-        assertThat(scans.getFirst()).as("what the scan groups by").doesNotContain("GROUP BY \"pixels\"");
+        var source = new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0);
+        var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty());
+        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering));
+        database.scan(source, new SourceScan("first", task));
+        database.scan(source, new SourceScan("second", task));
+        return queries;
     }
 
     private static SourceDatabase calling(String function) {

@@ -17,6 +17,7 @@ import io.trino.sql.planner.plan.OffsetNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SortNode;
+import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TopNNode;
 import io.trino.sql.planner.plan.WindowFrameType;
 import io.trino.sql.planner.plan.WindowNode;
@@ -32,6 +33,9 @@ import java.util.Set;
  * left to {@link OrderTwins}. It runs once unused columns have been pruned.
  */
 record BreakTies() implements PlanOptimizer {
+    /** The function whose rows a scan numbers by a key that only copies share. */
+    static final String KEYED_COPIES = "feed_repeats";
+
     private static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
     private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
     private static final Set<String> BY_POSITION_IN_FRAME = Set.of("first_value", "last_value", "nth_value");
@@ -51,7 +55,7 @@ record BreakTies() implements PlanOptimizer {
             case LimitNode limit when !limit.isWithTies() && !isOrdered(limit) -> throw unordered("LIMIT");
             case OffsetNode offset when !isOrdered(offset) -> throw unordered("OFFSET");
             case DistinctLimitNode _ -> throw unordered("LIMIT");
-            case WindowNode window -> total(window, context.idAllocator());
+            case WindowNode window when !numbersCopies(window) -> total(window, context.idAllocator());
             default -> node;
         });
     }
@@ -94,6 +98,16 @@ record BreakTies() implements PlanOptimizer {
         return byPeers.isEmpty()
                 ? result
                 : new WindowNode(ids.getNextId(), result, window.getSpecification(), byPeers, Set.of(), 0);
+    }
+
+    /** Such a window needs no order, since its tied rows are the same. Without one it holds only their keys. */
+    static boolean numbersCopies(WindowNode window) {
+        PlanNode source = window.getSource();
+        while (source instanceof ProjectNode project) {
+            source = project.getSource();
+        }
+        return source instanceof TableFunctionProcessorNode function
+                && function.getName().equals(KEYED_COPIES);
     }
 
     static boolean seesPositions(WindowNode.Function function) {

@@ -44,7 +44,8 @@ record OrderTwins(Twins twins) implements PlanOptimizer {
                     yield new SortNode(sort.getId(), extra.source(), order, sort.isPartial());
                 }
                 case WindowNode window
-                when window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
+                when !BreakTies.numbersCopies(window)
+                        && window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
                     var specification = new DataOrganizationSpecification(
                             window.getPartitionBy(), refine(window.getOrderingScheme(), columns, extra));
                     yield new WindowNode(

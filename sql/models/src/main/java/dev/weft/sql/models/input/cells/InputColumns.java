@@ -1,6 +1,8 @@
 package dev.weft.sql.models.input.cells;
 
+import com.google.common.collect.Maps;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
+import dev.weft.store.Store;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
@@ -15,6 +17,7 @@ import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -49,6 +52,11 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
         return IntStream.range(0, names.size())
                 .mapToObj(column -> describe(names.get(column), types.get(column)))
                 .toList();
+    }
+
+    /** What one thread needs to read the columns that come as stubs, by position. */
+    public static Map<Integer, VectorStubs.Fetcher> fetchers(Set<Integer> stubs, Store store) {
+        return Maps.toMap(stubs, _ -> new VectorStubs.Fetcher(store::read));
     }
 
     public RowPage rows(Page page) {

@@ -1,0 +1,53 @@
+package dev.weft.sql.models.input;
+
+import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.sql.models.input.RepeatedHashes.Buckets;
+import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.spi.function.Arguments;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.training.input.scan.SourceScan;
+import io.trino.spi.TrinoException;
+import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ArgumentSpecification;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * One query of a scan. Its functions are given the scan's id and some rows, and look the rest up while the query is analysed.
+ *
+ * @param numbered whether the query has just the rows in the buckets, each with its number, or else all but those
+ */
+record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
+    static final String INPUT = "INPUT";
+
+    /** The column that numbers the copies of each row from 0. */
+    static final String COPY = "$copy";
+
+    private static final String SCAN = "SCAN";
+
+    static final List<ArgumentSpecification> ARGUMENTS = List.of(
+            Arguments.required(SCAN, VARCHAR),
+            TableArgumentSpecification.builder().name(INPUT).rowSemantics().build());
+
+    /** The step that a function has been called for. */
+    static ScanStep of(String function, Map<String, Argument> arguments, Function<String, Optional<ScanStep>> running) {
+        return Arguments.text(arguments, SCAN)
+                .flatMap(running)
+                .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, function + " is for the database's own use"));
+    }
+
+    static InputColumns input(Map<String, Argument> arguments, List<String> columns) {
+        return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns));
+    }
+
+    /** The table that one of the functions makes of a query's rows. */
+    String call(String function, String rows) {
+        return "TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))".formatted(TableFunction.SCHEMA, function, scan.id(), rows);
+    }
+}
