@@ -13,9 +13,9 @@
 
 **Fix.** Such a job first computes its latest version again, from the version that it started with, and goes on only if the fingerprint is the same. Its record then says so. Otherwise it fails, says why, and keeps its versions.
 The last interval alone would not have done, since one changed row of a large source leaves many batches as they were. This replaces the list of functions for jobs, and also covers vectors that shared a hash.
-If the version that the job started with is lost or no longer kept, which in 93ebad7 is usual, only the iterations since its oldest whole version are checked. If it has no such version, it fails.
-The job that must fail is shown in the simulation, and the one that must go on also on the folders of both older releases. `training_batch` cannot be checked in this way: for an iteration of an older release it shows the batch of the right rows.
+If the version that the job started with is lost or no longer kept, which in 93ebad7 is usual, only the iterations since its oldest whole version are checked, and [its query must be plain](older-job-is-checked-only-since-its-oldest-version.md). If it has no such version, it fails.
+The job that must fail is shown in the simulation, and the one that must go on also on the folders of both older releases.
 
 **Cost.** A job that runs across the upgrade does its work so far twice, and a job with a time loses that much of it. `FrozenQuery` has `mendedEngine`, whose absence means an older release.
 
-**Second look.** Read: the check writes no version and frees none, and a job that it fails keeps them all. Its two gaps are open: [iterations before the oldest version](older-job-is-checked-only-since-its-oldest-version.md), and [`training_batch`](older-batches-are-listed-from-mended-rows.md).
+**Second look.** Read: the check writes no version and frees none, and a job that it fails keeps them all. It had two gaps, which are mended: [iterations before the oldest version](older-job-is-checked-only-since-its-oldest-version.md), and [`training_batch`](older-batches-are-listed-from-mended-rows.md).

@@ -1,17 +1,16 @@
-# `training_batch` lists other rows than an older release trained on, if a mended fault of the SQL engine changed them
+# `training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them
 
 - **Area:** models
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `SourceDatabaseTest.norAreThoseWhoseRowsAMendedFaultOfTheEngineHasChanged`
-- **Known issue:** For an iteration that was trained before the upgrade, `training_batch` lists the batch of today's rows, without a word. That differs only if the model's query met one of the mended faults of the SQL engine; list such batches before you upgrade.
+- **Test:** `PlainPlansTest`, `SourceDatabaseTest.aQueryOfAnOlderReleaseIsSureToHaveItsRowsOnlyIfItIsPlain`, `ClusterFeedsTest.theBatchesOfAnOlderReleaseAreNotListedIfItsRowsMayHaveChanged`
 
 **How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, so the older release had more rows, and other batches.
 
-**Cause.** A batch is not stored, but drawn again by running the query. The check refuses only the functions whose last bit changed.
+**Cause.** A batch is not stored, but drawn again by running the query. The check listed what it refused, and that was only the functions whose last bit changed.
 
-**Fix.** None. [The faults](../../docs/trino.md#mended-faults) depend on types and values, so the query's text does not tell, and nothing was recorded of the rows. To refuse every older iteration would take away the right answer for nearly all models.
-To compute the weights again, [as a job does](job-across-an-upgrade-mixes-mended-rows.md), would make one query cost a whole job.
+**Fix.** The check now lists what it allows. `PlainPlans` reads the query's plan, with its views and types, and knows those that none of [the faults](../../docs/trino.md#mended-faults) can have touched. Any other iteration of an older release is refused with a message.
+So is one among whose repeated rows [some share a hash](vectors-that-shared-a-hash-were-merged.md), which has no test. `UpgradeTest` still gets the old batches of a plain query.
 
-**Cost.** None.
+**Cost.** An older iteration of a model on a join, a group or a list is refused, although its rows were nearly always the same.

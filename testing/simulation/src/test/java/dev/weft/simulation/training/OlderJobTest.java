@@ -2,7 +2,6 @@ package dev.weft.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.simulation.time.InSimulatedTime;
 import dev.weft.simulation.training.world.Plant;
 import dev.weft.simulation.training.world.Server;
@@ -52,14 +51,25 @@ final class OlderJobTest {
     }
 
     @Test
-    @KnownBug(value = "older-job-is-checked-only-since-its-oldest-version", failsWith = "the job's error")
     void itFailsAlsoIfTheVersionThatItStartedWithIsNoLongerKept() {
         var cluster = new Cluster();
         cluster.keepsFirstResult = false;
         cluster.world.wrongBatchOfOlderRelease = OptionalLong.of(15);
         assertThat(cluster.train(10, Cluster::upgrade).error())
                 .as("the job's error")
-                .isPresent();
+                .get()
+                .asString()
+                .contains("An older release began this job", "cannot be checked before version");
+    }
+
+    @Test
+    void withAPlainQueryItGoesOnWithoutThatVersion() {
+        var cluster = new Cluster();
+        cluster.keepsFirstResult = false;
+        cluster.world.plainQuery = true;
+        Job.Ending ending = cluster.train(10, Cluster::upgrade);
+        assertThat(ending.error()).isEmpty();
+        assertThat(ending.version()).map(Version::number).contains(TARGET);
     }
 
     private static final class Cluster {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The rows whose hash occurs more often than one group holds. Different rows can share a hash, as vectors of small whole
@@ -74,6 +75,10 @@ public record RepeatedRows(long[] contents, long[] digests, long[] copies) {
     /** The hash by which a listed row is dealt and sorted. No other listed row has the same. */
     public long distinctContent(int index) {
         return sharesItsHash(index) ? RowHashes.combine(contents[index], digests[index]) : contents[index];
+    }
+
+    public boolean someShareAHash() {
+        return IntStream.range(0, size()).anyMatch(this::sharesItsHash);
     }
 
     private boolean sharesItsHash(int index) {

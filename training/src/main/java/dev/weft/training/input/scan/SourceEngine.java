@@ -12,10 +12,8 @@ import java.util.Map;
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
-    /**
-     * Refuses a query that an older release froze, if it would give other rows now than it did then.
-     */
-    void requireSameRows(FrozenQuery source);
+    /** See {@link dev.weft.training.input.Feeds#hasTheRowsThatItHad}. */
+    boolean hasTheRowsThatItHad(FrozenQuery source);
 
     List<SourceColumn> columns(FrozenQuery source);
 

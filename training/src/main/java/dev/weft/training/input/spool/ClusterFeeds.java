@@ -75,6 +75,11 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
+    public boolean hasTheRowsThatItHad(FrozenQuery source) {
+        return sourceEngine.hasTheRowsThatItHad(source);
+    }
+
+    @Override
     public Fitted fit(FrozenQuery source, EncodingOptions options) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
@@ -146,7 +151,9 @@ public final class ClusterFeeds implements Feeds {
 
     /** The text of each id in a batch, found by drawing that batch again. It runs on a gateway. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
-        sourceEngine.requireSameRows(spec.source());
+        if (!hasTheRowsThatItHad(spec.source())) {
+            throw FeedException.olderBatches();
+        }
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);
                     SpoolReader reader = new SpoolReader(store, scratch)) {

@@ -151,7 +151,12 @@ final class SourceSampler {
                         CountResult.class, (_, counted) -> counted.suspects().forEach(totals::add));
             }
         }
-        repeats = Optional.of(totals.repeatedIn(shuffle()));
-        return repeats.get();
+        RepeatedRows found = totals.repeatedIn(shuffle());
+        // An older release took such rows for one, and so had other batches than those that would be listed.
+        if (payload == SourceScan.Payload.ID && !spec.source().mendedEngine() && found.someShareAHash()) {
+            throw FeedException.olderBatches();
+        }
+        repeats = Optional.of(found);
+        return found;
     }
 }

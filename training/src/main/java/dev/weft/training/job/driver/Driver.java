@@ -69,6 +69,7 @@ final class Driver implements AutoCloseable {
     private final Validator validator;
     private final LayoutController layoutController;
     private final Job job;
+    private final Feeds feeds;
     private final JobFeeds jobFeeds;
 
     private final JobGoal goal;
@@ -96,6 +97,7 @@ final class Driver implements AutoCloseable {
         this.job = job;
         this.layoutController = new LayoutController(cluster, clusterPlanner, job);
         this.attempt = job.attempt();
+        this.feeds = feeds;
         this.jobFeeds = new JobFeeds(feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
         long deadline = job.terms()
@@ -299,7 +301,7 @@ final class Driver implements AutoCloseable {
         if (trend.filter(HoldoutTrend::stopped).isPresent()) {
             return new DriverEvent.Converged();
         }
-        ResumePoint resumePoint = found.orCheckOfOlderWork(snapshot, recorded, store);
+        ResumePoint resumePoint = found.orCheckOfOlderWork(snapshot, recorded, store, feeds);
         Model model = resumePoint.recipe().model();
         sampleWhilePlanning(resumePoint, model);
         AttemptLayout attemptLayout = layoutController.assign(

@@ -4,6 +4,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Store;
+import dev.weft.training.input.Feeds;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
@@ -76,9 +77,10 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
     /**
      * This point, unless an older release made the job's versions so far. Its query may give other rows today, since faults of the
      * engine have been mended, and nothing was recorded that they could be compared with. So the job first computes its latest version
-     * again, from the oldest whole one since its start, and goes on only if the weights are the same.
+     * again, from the oldest whole one since its start, and goes on only if the weights are the same. If that leaves out some of its
+     * iterations, its query must be one that no such fault can have touched.
      */
-    ResumePoint orCheckOfOlderWork(Snapshot snapshot, Job job, Store store) {
+    ResumePoint orCheckOfOlderWork(Snapshot snapshot, Job job, Store store, Feeds feeds) {
         long latest = from.map(Version::number).orElse(0L);
         boolean goesOnFromOlderWork = !recipe.source().mendedEngine()
                 && restoring.isEmpty()
@@ -96,6 +98,11 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
                 .findFirst()
                 .orElseThrow(
                         () -> Jobs.cannotContinueOlderWork("no version is left from which its work could be checked"));
+        if (oldest.number() > recipe.after() && !feeds.hasTheRowsThatItHad(recipe.source())) {
+            throw Jobs.cannotContinueOlderWork(
+                    "a mended fault may have changed the rows of the model's query, which cannot be checked before version %d"
+                            .formatted(oldest.number()));
+        }
         return new ResumePoint(recipe, Optional.of(oldest), from, Optional.empty());
     }
 

@@ -187,6 +187,15 @@ final class ClusterFeedsTest {
     }
 
     @Test
+    void theBatchesOfAnOlderReleaseAreNotListedIfItsRowsMayHaveChanged() {
+        start(7, row -> row);
+        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, false);
+        assertThatThrownBy(() -> feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
+                .isInstanceOf(FeedException.class)
+                .hasMessageContaining("An older release");
+    }
+
+    @Test
     void aSpoolOutlivesOneOfItsNodes() {
         start(LARGE, row -> row);
         int[] expected = read(1, 1, 1);

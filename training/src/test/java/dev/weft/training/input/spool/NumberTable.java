@@ -84,8 +84,8 @@ final class NumberTable implements SourceEngine {
     }
 
     @Override
-    public void requireSameRows(FrozenQuery source) {
-        // These rows are the same in every release.
+    public boolean hasTheRowsThatItHad(FrozenQuery source) {
+        return source.mendedEngine();
     }
 
     @Override

@@ -77,10 +77,6 @@ final class SourceDatabase implements SourceEngine {
             .map(StandardErrorCode::toErrorCode)
             .collect(Collectors.toUnmodifiableSet());
 
-    /** The functions whose last bit depended on the processor, before nodes were started with the portable routines. */
-    private static final Pattern ONCE_OF_THE_PROCESSOR = Pattern.compile(
-            "ln|log|log2|log10|exp|pow|power|cbrt|sin|cos|tan|tanh|geometric_mean|great_circle_distance|\\w+_[cp]df");
-
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
 
@@ -138,19 +134,10 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
-    public void requireSameRows(FrozenQuery source) {
-        if (source.mendedEngine()) {
-            return;
-        }
-        for (InternalQueries.FunctionUse function : translated(() ->
-                        queries().describe(statement(source, source.query().sql())))
-                .functions()) {
-            if (ONCE_OF_THE_PROCESSOR.matcher(function.name()).matches()) {
-                throw new FeedException(
-                        "An older release began this job, and its %s() gave other last digits, so the job's batches cannot be made again"
-                                .formatted(function.name()));
-            }
-        }
+    public boolean hasTheRowsThatItHad(FrozenQuery source) {
+        return source.mendedEngine()
+                || translated(
+                        () -> queries().isPlain(statement(source, source.query().sql())));
     }
 
     @Override

@@ -2,15 +2,12 @@ package dev.weft.sql.models.input;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
-import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
@@ -30,22 +27,11 @@ final class SourceDatabaseTest {
             new SourceQuery("", "weft", "main", "ann"), Json.write(FrozenTables.NONE), List.of(), List.of(), 0);
 
     @Test
-    void theBatchesOfAnOlderReleaseAreNotDrawnAgainIfItsFunctionsGiveOtherBitsNow() {
+    void aQueryOfAnOlderReleaseIsSureToHaveItsRowsOnlyIfItIsPlain() {
         FrozenQuery older = Json.read(Json.write(TODAYS).replace(",\"mendedEngine\":true", ""), FrozenQuery.class);
-        calling("sqrt").requireSameRows(older);
-        calling("ln").requireSameRows(TODAYS);
-        assertThatThrownBy(() -> calling("ln").requireSameRows(older))
-                .isInstanceOf(FeedException.class)
-                .hasMessageContaining("ln()");
-    }
-
-    /** The older release gave true for this condition where k is NULL, and so had other rows and other batches. */
-    @Test
-    @KnownBug(value = "older-batches-are-listed-from-mended-rows", failsWith = "Expecting code to raise a throwable")
-    void norAreThoseWhoseRowsAMendedFaultOfTheEngineHasChanged() {
-        FrozenQuery mended = TODAYS.running(TODAYS.query().withSql("SELECT id, y FROM t WHERE k IN (1, 2, NULL)"));
-        FrozenQuery older = Json.read(Json.write(mended).replace(",\"mendedEngine\":true", ""), FrozenQuery.class);
-        assertThatThrownBy(() -> calling("sqrt").requireSameRows(older)).isInstanceOf(FeedException.class);
+        assertThat(over((_, _, _) -> true).hasTheRowsThatItHad(older)).isTrue();
+        assertThat(over((_, _, _) -> false).hasTheRowsThatItHad(older)).isFalse();
+        assertThat(over((_, _, _) -> false).hasTheRowsThatItHad(TODAYS)).isTrue();
     }
 
     /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */
@@ -93,12 +79,6 @@ final class SourceDatabaseTest {
         database.scan(source, new SourceScan("first", task));
         database.scan(source, new SourceScan("second", task));
         return queries;
-    }
-
-    private static SourceDatabase calling(String function) {
-        var description = new InternalQueries.Description(
-                List.of(), List.of(), List.of(new InternalQueries.FunctionUse(function, true)), FrozenTables.NONE);
-        return over((_, _, _) -> description);
     }
 
     private static SourceDatabase over(InvocationHandler engine) {

@@ -18,6 +18,7 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
+import dev.weft.sql.trino.mend.PlainPlans;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
 import dev.weft.sql.trino.preempt.CpuLimit;
@@ -127,20 +128,29 @@ public final class GatewayQueries implements InternalQueries {
     @Override
     public List<Set<ClientSetting>> settingsRead(InternalQuery query) {
         return inSession(query, (session, parsed) -> {
-            var planner = new LogicalPlanner(
-                    session,
-                    List.of(),
-                    new PlanNodeIdAllocator(),
-                    trino.getInstance(PlannerContext.class),
-                    trino.getInstance(StatsCalculator.class),
-                    trino.getInstance(CostCalculator.class),
-                    WarningCollector.NOOP,
-                    PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector(),
-                    new CachingTableStatsProvider(trino.getInstance(Metadata.class), session, () -> false));
-            Analysis analysis = analyze(session, parsed);
-            PlanNode plan = planner.planStatement(analysis, analysis.getStatement());
+            PlanNode plan = unoptimizedPlan(session, parsed);
             return SettingsOfColumns.of(plan, plan.getOutputSymbols(), session.getTimeZoneKey());
         });
+    }
+
+    @Override
+    public boolean isPlain(InternalQuery query) {
+        return inSession(query, (session, parsed) -> PlainPlans.isPlain(unoptimizedPlan(session, parsed)));
+    }
+
+    private PlanNode unoptimizedPlan(Session session, Query query) {
+        var planner = new LogicalPlanner(
+                session,
+                List.of(),
+                new PlanNodeIdAllocator(),
+                trino.getInstance(PlannerContext.class),
+                trino.getInstance(StatsCalculator.class),
+                trino.getInstance(CostCalculator.class),
+                WarningCollector.NOOP,
+                PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector(),
+                new CachingTableStatsProvider(trino.getInstance(Metadata.class), session, () -> false));
+        Analysis analysis = analyze(session, query);
+        return planner.planStatement(analysis, analysis.getStatement());
     }
 
     @Override

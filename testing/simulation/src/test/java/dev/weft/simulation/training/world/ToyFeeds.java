@@ -60,6 +60,11 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
+    public boolean hasTheRowsThatItHad(FrozenQuery source) {
+        return source.mendedEngine() || world.plainQuery;
+    }
+
+    @Override
     public long countRows(FeedSpec spec) {
         throw new UnsupportedOperationException();
     }

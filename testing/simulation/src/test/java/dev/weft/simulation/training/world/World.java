@@ -59,6 +59,9 @@ public final class World extends SimulatedWorld {
     /** Whether queries are frozen and read as by an older release. */
     public boolean olderRelease;
 
+    /** Whether the model's query is too plain for that release's faults. */
+    public boolean plainQuery;
+
     /** The iteration for whose batch that release gives other rows. */
     public OptionalLong wrongBatchOfOlderRelease = OptionalLong.empty();
 
