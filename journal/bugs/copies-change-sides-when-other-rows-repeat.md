@@ -12,4 +12,4 @@
 
 **Fix.** Every model that is made now numbers all copies, so a copy's side follows from its values and its number alone. The estimate is gone. [What that takes](numbering-copies-of-large-vectors-runs-out-of-memory.md) depends on the other rows, but the result does not.
 
-**Cost.** Each job with a holdout groups the hashes of its rows once, in place of the scan for the estimate. The encoding's `copies` has lost its third value, which no release stored.
+**Cost.** Each job with a holdout counts the hashes of its rows, in place of the scan for the estimate. The encoding's `copies` has lost its third value, which no release stored.

@@ -12,6 +12,6 @@
 
 **Fix.** The source is sliced as for any other scan, by one of the model's columns, and copies are numbered within each slice. The fault was seen on real nodes, where the model trains again, and a join in four slices gave the bits of its rows without slices. The test has a made-up engine, and fails if the slicer is given the numbered query.
 
-**Cost.** The `GROUP BY` that counts the rows' hashes is not sliced for its own sake, so a very large one spills.
+**Cost.** None. The numbering has [parts of its own](numbering-copies-of-large-vectors-runs-out-of-memory.md) within each slice.
 
 **Second look.** By reading, the slicer sees only the columns by which copies are grouped, so it cannot part them by any other. Nothing was found.

@@ -12,4 +12,4 @@
 
 **Fix.** Repeated rows are [found exactly](numbering-copies-of-large-vectors-runs-out-of-memory.md), so two copies are numbered as a million are. The test has ten, without an `id` and with one that is NULL.
 
-**Cost.** Each job with a holdout groups the hashes of its rows once.
+**Cost.** Each job with a holdout counts the hashes of its rows.

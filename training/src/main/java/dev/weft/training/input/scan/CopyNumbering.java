@@ -12,19 +12,33 @@ import java.util.Optional;
  * from its values and its number alone.
  *
  * @param columns those in which copies are equal, in the order in which a scan reads them
+ * @param fittedRows how many rows the model was fitted to, when its tables had {@code fittedStoredRows}
  */
-public record CopyNumbering(List<String> columns, Optional<String> id, Optional<Holdout> holdout) {
+public record CopyNumbering(
+        List<String> columns, Optional<String> id, Optional<Holdout> holdout, long fittedRows, long fittedStoredRows) {
     /** What a scan for the held-out rows needs. It is empty for a model that is older than the numbering. */
     static Optional<CopyNumbering> forSampling(Encoding encoding) {
         return encoding.copies() == Encoding.Copies.NUMBERED
                 ? Optional.of(new CopyNumbering(
-                        encoding.columns(), encoding.id().map(Encoding.Id::column), encoding.holdout()))
+                        encoding.columns(),
+                        encoding.id().map(Encoding.Id::column),
+                        encoding.holdout(),
+                        encoding.rows(),
+                        encoding.storedRows()))
                 : Optional.empty();
     }
 
     /** What a scan needs to find each row's side. Under a condition the query finds that by itself. */
     public static Optional<CopyNumbering> forSides(Encoding encoding) {
         return forSampling(encoding).filter(numbering -> numbering.holdout.isPresent());
+    }
+
+    /** Guesses for how many rows the numbers {@linkplain #matters matter}, if the source's tables now have so many. */
+    public double expectedRows(long storedRows) {
+        double growth = fittedStoredRows == 0 ? 1 : (double) storedRows / fittedStoredRows;
+        return fittedRows
+                * growth
+                * id.flatMap(_ -> holdout).map(Holdout::share).orElse(1.0);
     }
 
     /** Whether anything depends on a row's number. Nothing does if its id has it trained on. */

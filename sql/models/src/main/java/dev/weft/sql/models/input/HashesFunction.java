@@ -4,7 +4,6 @@ import static io.trino.spi.function.table.TableFunctionProcessorState.Finished.F
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInputAndProduced;
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import dev.weft.cluster.base.Json;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.SelectiveHandle;
@@ -33,8 +32,7 @@ import java.util.function.Function;
 public final class HashesFunction extends TableFunction<HashesFunction.Handle> {
     static final String NAME = "feed_hashes";
 
-    /** @param numbering as JSON */
-    public record Handle(String numbering, InputColumns input, Set<Integer> stubs) implements SelectiveHandle {
+    public record Handle(CopyNumbering numbering, InputColumns input, Set<Integer> stubs) implements SelectiveHandle {
         @Override
         public boolean wantsStubs() {
             return true;
@@ -71,19 +69,19 @@ public final class HashesFunction extends TableFunction<HashesFunction.Handle> {
         InputColumns input = ScanStep.input(arguments, numbering.columns());
         return TableFunctionAnalysis.builder()
                 .requiredColumns(ScanStep.INPUT, input.positions())
-                .handle(new Handle(Json.write(numbering), input, Set.of()))
+                .handle(new Handle(numbering, input, Set.of()))
                 .build();
     }
 
     @Override
     protected TableFunctionProcessorProvider processors(Handle handle) {
-        CopyNumbering numbering = Json.read(handle.numbering(), CopyNumbering.class);
         return Processors.streaming(() -> {
             var fetchers = InputColumns.fetchers(handle.stubs(), store);
             return input -> input == null
                     ? FINISHED
                     : usedInputAndProduced(hashes(
-                            numbering, handle.input().rows(input.getFirst().orElseThrow(), fetchers)));
+                            handle.numbering(),
+                            handle.input().rows(input.getFirst().orElseThrow(), fetchers)));
         });
     }
 

@@ -17,6 +17,7 @@ import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
+import dev.weft.training.input.scan.CopyNumbering;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.Block;
@@ -48,7 +49,8 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
 
     private static final List<String> KEY = List.of("$hash", "$digest");
 
-    public record Handle(Buckets repeated, InputColumns input, Set<Integer> stubs) implements SelectiveHandle {
+    public record Handle(CopyNumbering numbering, Buckets repeated, InputColumns input, Set<Integer> stubs)
+            implements SelectiveHandle {
         @Override
         public boolean wantsStubs() {
             return true;
@@ -56,7 +58,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
 
         @Override
         public Handle takingStubs(Set<Integer> columns) {
-            return new Handle(repeated, input, columns);
+            return new Handle(numbering, repeated, input, columns);
         }
     }
 
@@ -92,7 +94,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
                 .returnedType(Descriptor.descriptor(
                         Stream.concat(input.names().stream(), KEY.stream()).toList(), resultTypes(input)))
                 .requiredColumns(ScanStep.INPUT, input.positions())
-                .handle(new Handle(step.repeated(), input, Set.of()))
+                .handle(new Handle(step.scan().task().numbering().orElseThrow(), step.repeated(), input, Set.of()))
                 .build();
     }
 
@@ -136,7 +138,8 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
             }
             while (next < rows.size()) {
                 int row = next++;
-                if (handle.repeated().contains(hashes[row])) {
+                if (handle.repeated().contains(hashes[row])
+                        && handle.numbering().matters(rows, row)) {
                     pick(page, row);
                     if (picked.isFull()) {
                         return handOn();

@@ -18,6 +18,7 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
@@ -114,18 +115,20 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         SourceScan scan = Json.read(handle.scan(), SourceScan.class);
         List<SourceColumn> columns =
                 handle.input().columns().subList(0, scan.task().columns().size());
-        return Processors.streaming(
-                () -> new Processor(handle, UserErrors.reported(() -> scanner.open(scan, columns))));
+        return Processors.streaming(() ->
+                new Processor(handle, scan.task().numbering(), UserErrors.reported(() -> scanner.open(scan, columns))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {
         private final Handle handle;
+        private final Optional<CopyNumbering> numbering;
         private final Map<Integer, VectorStubs.Fetcher> fetchers;
         private final ScanLane lane;
         private long rows;
         private boolean reported;
 
-        Processor(Handle handle, ScanLane lane) {
+        Processor(Handle handle, Optional<CopyNumbering> numbering, ScanLane lane) {
+            this.numbering = numbering;
             this.handle = handle;
             fetchers = InputColumns.fetchers(handle.stubs(), store);
             this.lane = lane;
@@ -148,9 +151,11 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             if (handle.passedOver().isEmpty()) {
                 return page;
             }
-            long[] hashes = RowHashes.ofEach(handle.input().rows(page, fetchers));
+            RowPage all = handle.input().rows(page, fetchers);
+            long[] hashes = RowHashes.ofEach(all);
             int[] kept = IntStream.range(0, hashes.length)
-                    .filter(row -> !handle.passedOver().contains(hashes[row]))
+                    .filter(row -> !handle.passedOver().contains(hashes[row])
+                            || !numbering.orElseThrow().matters(all, row))
                     .toArray();
             return kept.length == hashes.length ? page : page.getPositions(kept, 0, kept.length);
         }

@@ -21,7 +21,7 @@ import java.util.function.Function;
 /**
  * One query of a scan. Its functions are given the scan's id and some rows, and look the rest up while the query is analysed.
  *
- * @param numbered whether the query has just the rows in the buckets, each with its number, or else all but those
+ * @param numbered whether the query has just the rows in the buckets whose numbers matter, each with its number, or else all but those
  */
 record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
     static final String INPUT = "INPUT";

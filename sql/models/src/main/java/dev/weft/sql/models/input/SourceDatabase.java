@@ -192,19 +192,26 @@ final class SourceDatabase implements SourceEngine {
 
     /** Finds the rows that need numbers. Every other row is its own first copy, and is handed over where it is read. */
     private RepeatedHashes repeatedHashes(FrozenQuery source, SourceScan scan) {
-        Optional<NumberedSource> key = scan.task().numbering().map(numbering -> new NumberedSource(source, numbering));
-        return key.map(counted::getIfPresent).orElseGet(() -> {
-            var repeated = new RepeatedHashes();
-            if (key.isPresent()) {
-                var step = new ScanStep(scan, Buckets.NONE, false);
-                for (String slice : slicesWithWholeCopies(source, scan)) {
-                    run(source, step, RepeatedHashes.query(step.call(HashesFunction.NAME, slice)))
-                            .forEach(repeated::add);
-                }
-                counted.put(key.get(), repeated);
-            }
+        var repeated = new RepeatedHashes();
+        if (scan.task().numbering().isEmpty()) {
             return repeated;
-        });
+        }
+        var key = new NumberedSource(source, scan.task().numbering().get());
+        RepeatedHashes known = counted.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        var step = new ScanStep(scan, Buckets.NONE, false);
+        List<String> slices = slicesWithWholeCopies(source, scan);
+        for (String slice : slices) {
+            repeated.search(
+                    step.call(HashesFunction.NAME, slice),
+                    sql -> run(source, step, sql),
+                    key.numbering().expectedRows(storedRows(source)) / slices.size(),
+                    queries().heldBytesMax());
+        }
+        counted.put(key, repeated);
+        return repeated;
     }
 
     /** Only the columns that make rows copies are there to slice by, so all copies of a row are in one slice. */

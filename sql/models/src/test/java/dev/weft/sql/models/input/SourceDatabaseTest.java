@@ -58,12 +58,12 @@ final class SourceDatabaseTest {
         SourceDatabase database = over((_, method, arguments) -> {
             String sql = arguments == null ? "" : ((InternalQuery) arguments[0]).sql();
             return switch (method.getName()) {
-                case "heldBytesMax" -> 100.0;
+                case "heldBytesMax" -> 1000.0;
                 case "describe" -> description;
                 case "estimate" ->
                     new QueryEstimate(
                             0,
-                            sql.contains("feed_") && !sql.contains("WHERE") ? 200 : 50,
+                            sql.contains("feed_") && !sql.contains("WHERE") ? 2000 : 500,
                             0,
                             Map.of("k", new DoubleRange(0, 4)));
                 default -> {
@@ -74,7 +74,7 @@ final class SourceDatabaseTest {
         });
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
         var source = new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0);
-        var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty());
+        var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty(), 1, 0);
         var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering));
         database.scan(source, new SourceScan("first", task));
         database.scan(source, new SourceScan("second", task));

@@ -103,7 +103,7 @@ public final class PlainPlans {
     /** The optimizer drew wrong conclusions from equalities between columns, and from those that 0 and -0 both meet. */
     private static boolean isPlainCall(Call call) {
         String name = call.function().name().functionName();
-        if (EQUALITIES.contains(name)) {
+        if (EQUALITIES.stream().anyMatch(name::equalsIgnoreCase)) {
             return call.arguments().stream()
                     .anyMatch(side -> !FLOATING.contains(side.type())
                             && SymbolsExtractor.extractUnique(side).isEmpty());
