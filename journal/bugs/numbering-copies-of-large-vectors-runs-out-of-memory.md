@@ -1,17 +1,19 @@
-# A job with a holdout can fail for memory once a large source of vectors has repeated rows
+# A job with a holdout could fail for memory once a large source of vectors had repeated rows
 
 - **Area:** models
 - **Class:** PROMISE
-- **State:** open
-- **Reproduction:** none
-- **Test:** `SourceDatabaseTest.copiesAreNumberedWithoutHoldingTheirVectors`, which looks at the scan's query and not at real memory
-- **Known issue:** If a model has a `holdout` and no `id`, and its source has hundreds of megabytes of vectors with repeated rows, `TRAIN` can be very slow, or fail with "Query exceeded per-node memory limit". Nothing is lost. Give the model an `id`, or remove the repeats.
+- **State:** fixed
+- **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
+- **Test:** `SamplingTest.aRepeatedVectorIsNumberedWithoutScanningTheOthers`, `RepeatedHashesTest`, `feed/repeated-rows.sql`
 
 **How it showed.** A model on 200,000 vectors of 784 numbers trained in 11 s on three nodes of 1536M. After 200 copies of one row were inserted, its next job failed for memory. Before copies were numbered, such a job needed no such memory.
 
-**Cause.** [Numbering](holdout-took-all-copies-of-a-row.md) groups by all columns, vectors included, and [one common row](one-common-row-stayed-on-one-side.md) is enough to ask for it. The same `GROUP BY` fails as an ordinary query, probably because each thread's partial aggregation holds up to 16 MB that cannot spill.
+**Cause.** The numbering grouped the whole source by all its columns, vectors included.
 
-**Fix.** None yet. With `task.max-partial-aggregation-memory` at 1 MB the scan no longer failed, but it had not ended after three minutes on an overloaded machine. Keeping such copies together would trade this error for a skewed holdout.
-The copies should be counted by the hashes that tables hold of their vectors.
+**Fix.** A job first finds the hashes that come twice, which reads no stored vector. All other rows are handed over where they are read, as without a holdout. The rest pass a counter, whose key is the row's hash and a SHA-256 digest of its values.
+So rows that only share a hash are counted apart, no row stands in for another, and nothing but keys is held. Both steps are cut into ranges of hashes that fit in memory. [The design page](../../docs/design-execution.md#held-out-rows) has more.
+On the same nodes that job now took 9 s. With every row twice, which is 1.25 GB of vectors, it took 76 s on an overloaded machine. The tests look at what is read and at the ranges, and not at real memory; they were not run without the fix.
+A first try found the hashes with a `GROUP BY`, and trusted it to spill. On those nodes it ran out of memory at 30 million different rows.
 
-**Cost.** None.
+**Cost.** A job with a holdout scans its source for hashes, and sends them between the nodes. That takes one scan for up to a million different rows for each gigabyte of the nodes' memory, and more beyond; with an `id` only the held-out rows count.
+If any row repeats, each of the job's scans reads the source at least twice, though few of its vectors. Rows that repeat are digested and sent one by one, which is slower than grouping them was where they are narrow.
