@@ -12,6 +12,7 @@
 **Cause.** The JVM's own account showed 308 MB outside the heap from that query on. `OffHeapTextPool` keeps the generator's text there, and `NodeMemory` does not know of it.
 
 **Fix.** None has been tried. A loan from `NodeMemory` would refuse `tpch` on a small node that trains, which is where the text was moved off the heap to make room. A mapped file would have to keep to the disk's reserve, and be checked as it is read.
+Two ways to need less were thought through, and not built. The generator's seed at every 256th byte would take 6 MB, but each comment would then cost several sentences, on every row of every table. A byte for each word would take about 50 MB, which no budget would count either.
 `WideValuesTest` no longer reads `tpch`, as it did not when it was written, and its limit is unchanged. `FullHeapTest` still does.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 **Cause.** Trino calls `Math`, whose last bit is the processor's, and a row's place in the batches is a hash of its bits.
 
-**Fix.** The launcher turns those nine routines off, so every query gets the results of `StrictMath`, also through functions that only use them inside. No ARM machine was at hand. A job of an older release [goes on only if its weights come out the same](job-across-an-upgrade-mixes-mended-rows.md), and its `training_batch` is refused if the query calls such a function: both say why. A lost version is still computed again if its fingerprint agrees. `SourceDatabaseTest` checks the refusal of `training_batch` by itself, and not across a real upgrade.
+**Fix.** The launcher turns those nine routines off, so every query gets the results of `StrictMath`, also through functions that only use them inside. No ARM machine was at hand. A job of an older release [goes on only if its weights come out the same](job-across-an-upgrade-mixes-mended-rows.md), and its `training_batch` is refused if the query calls such a function: both say why. A lost version is still computed again if its fingerprint agrees. [The refusal of `training_batch`](older-batches-are-listed-from-mended-rows.md) has tests of its own.
 
 **Cost.** These functions are slower, and their last bit changes for a few results in a hundred, also for old models. `FrozenQuery` gains `mendedEngine`.
 

@@ -12,5 +12,7 @@
 **Cause.** A slice is a range of a whole number, halved by value. Texts have no estimated range, and outliers leave nearly all rows in one half.
 
 **Fix.** None yet, and none was tried. Slices by a hash of the key would serve both, but the optimizer must first be taught to carry such a condition through joins, and to estimate it.
+By reading, the first part may need no work for `VARCHAR`, since the optimizer carries any deterministic condition across an equality. But `SourceSlicer` chooses a column only by the estimates, which are unknown for a condition on a hash, so it cannot tell a key from any other text.
+And no such slice skips a file, so each would read all the tables.
 
 **Cost.** None.

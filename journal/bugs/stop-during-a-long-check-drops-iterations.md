@@ -14,5 +14,7 @@ The scan is that of a job's first check, or of every check if `holdout_rows` is 
 
 **Fix.** None yet, and neither way was built. Waiting for the scan would bring back the stop that takes an hour. Committing the version unscored would let a stop change where training ends early, which is promised to depend on the definition and the rows alone,
 unless the next job made up for the check before it went on. That needs a version's verdict to be recorded after the version, and is the fix that is left to try.
+We read through what it would change. `VersionCommitter` puts the loss into the version's history and its `HoldoutTrend` into its record, and neither can be amended. The next job would have to check its first version on the stopped job's rows, which are no longer kept for it,
+and a clone or a restore of that version would owe the check too. Without `patience` no verdict hangs on the check, but the best version and the history would still depend on the stop. None of this is a small change, so none was made.
 
 **Cost.** None.
