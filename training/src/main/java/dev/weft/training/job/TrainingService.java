@@ -161,16 +161,16 @@ public final class TrainingService implements AutoCloseable {
     /**
      * Predicts the input of runs that read so many examples. It needs no scan, since it takes the source to have grown as its
      * tables have.
+     *
+     * @param snapshot which the caller keeps pinned
      */
-    public LongFunction<SamplingForecast> forecastSampling(Model model, List<Machine> machines) {
-        try (PinnedSnapshot pin = store.pin()) {
-            FrozenQuery source = feeds.freeze(model.definition().trainingSource(), pin.snapshot());
-            return feeds.forecast(
-                    new TrainingRecipe(0, model, source).feedSpec(store),
-                    model.inputs().scanCoreSeconds(),
-                    machines.size(),
-                    machines.stream().mapToInt(Machine::cores).sum());
-        }
+    public LongFunction<SamplingForecast> forecastSampling(Model model, Snapshot snapshot, List<Machine> machines) {
+        FrozenQuery source = feeds.freeze(model.definition().trainingSource(), snapshot);
+        return feeds.forecast(
+                new TrainingRecipe(0, model, source).feedSpec(store),
+                model.inputs().scanCoreSeconds(),
+                machines.size(),
+                machines.stream().mapToInt(Machine::cores).sum());
     }
 
     private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {

@@ -48,6 +48,10 @@ final class ModelTransactionsTest {
             assertThat(inside.value("SHOW CREATE MODEL in_transaction"))
                     .asString()
                     .contains("hidden");
+            outside.execute("INSERT INTO e TABLE e");
+            assertThat(inside.value("EXPLAIN (FORMAT JSON) TRAIN MODEL in_transaction FOR 1 EPOCH"))
+                    .asString()
+                    .containsPattern("\"source_rows\":200\\b");
             inside.execute("COMMIT");
         }
     }

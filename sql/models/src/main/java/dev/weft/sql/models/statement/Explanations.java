@@ -63,7 +63,7 @@ final class Explanations {
                 "explain a number of epochs without the right to read the model's source; give ITERATIONS instead");
         List<Machine> machines = trainingService.layouts().machines(explain.analyze() ? 0 : trainRequest.nodes());
         LongFunction<SamplingForecast> sampling =
-                TrainingStatements.withSource(() -> trainingService.forecastSampling(model, machines));
+                TrainingStatements.withSource(() -> trainingService.forecastSampling(model, snapshot, machines));
         long latest = Math.max(0, Versions.latestNumber(snapshot, model));
         long iterations = switch (trainRequest.extent()) {
             case TrainRequest.Iterations(long count) -> count;
