@@ -110,7 +110,7 @@ final class SamplingTest {
                 .anySatisfy(megabytes -> assertThat(megabytes).isBetween(1L, 25L));
     }
 
-    /** Only the fitting and the draw of the single rows read all 42 MB of vectors. */
+    /** The table has 41 MB of vectors. */
     @Test
     void aRepeatedVectorIsNumberedWithoutScanningTheOthers() {
         sql.execute("CREATE TABLE echoes AS SELECT signal, label FROM TABLE(generate_examples(rows => 40000))");
@@ -119,10 +119,9 @@ final class SamplingTest {
                 CREATE MODEL echoed WITH (label = 'label', hidden = ARRAY[4], holdout = 0.1)
                 AS SELECT * FROM echoes WHERE label >= 0""");
         sql.execute("TRAIN MODEL echoed FOR 1 ITERATIONS");
-        assertThat(megabytesByScan("FROM echoes WHERE label"))
-                .anySatisfy(megabytes -> assertThat(megabytes).isLessThan(10))
-                .filteredOn(megabytes -> megabytes > 20)
-                .hasSizeLessThan(3);
+        assertThat(megabytesByScan("row_number%FROM echoes WHERE label"))
+                .isNotEmpty()
+                .allSatisfy(megabytes -> assertThat(megabytes).isLessThan(10));
     }
 
     /** The table has 45 MB, and the source needs two of its six columns in a quarter of its rows. */
