@@ -112,7 +112,7 @@ and to the one that follows a commit. The reviewer did not run them.
 
 Four changes around models were read by someone who wrote none of them. The training referee (5d940040, a24f3df9) is **stricter**: a job without a holdout may publish only if its own gateway's last finished probe of the result succeeded,
 where any probe, even a failed one, had been enough. No limit, timing, workload or seed changed. The two tests that replaced the known bug of the client's zone are **stricter**: the old one let a refusal or equal scores pass, and they demand a refusal
-for its expression and twelve more, and equal scores for others. `OlderJobTest` is **stricter for jobs, but left `training_batch` untested**, which the known-bug test that it replaced had also covered; that test is back, for [a bug of its own](bugs/older-batches-are-listed-from-mended-rows.md).
+for its expression and twelve more, and equal scores for others. `OlderJobTest` is **stricter for jobs, but left `training_batch` untested**, which the known-bug test that it replaced had also covered; it became [a bug of its own](bugs/older-batches-are-listed-from-mended-rows.md), which is fixed and tested.
 `no-fencing.patch` is **as strict**: one line of context follows a renamed variable, and it applies and removes the same line. The reviewer did not run that planted bug.
 
 The simulation's `Taps` now keeps each strand's `ProgressWatch` apart, after seed 3000660 failed. That is **as strict**, and the old simulator was wrong: in a real process a scoped value belongs to one thread, so no save can stamp a gateway's watch.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 373, 344 are fixed and 29 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 374, 349 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -193,8 +193,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Logits that happened to sum to 1 were returned as probabilities](logits-that-summed-to-one-were-not-normalised.md) | F6 | fixed |
 | WRONG | [When early stopping's best version was lost, the overfitted one was published without a word](lost-best-version-was-passed-over.md) | C10 | fixed |
 | WRONG | [Probabilities got a softmax if they summed to 1 only for rows that can occur](made-up-rows-took-probabilities-for-logits.md) |  | fixed |
-| WRONG | [`training_batch` lists other rows than an older release trained on, if a mended fault of the SQL engine changed them](older-batches-are-listed-from-mended-rows.md) |  | **open** |
-| WRONG | [A holdout took all copies of one common row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
+| WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
+| WRONG | [A holdout took all copies of one row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
@@ -208,10 +208,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
-| PROMISE | [Copies of a row can change sides of a holdout when other rows begin or cease to repeat](copies-change-sides-when-other-rows-repeat.md) |  | **open** |
+| PROMISE | [Copies of a row could change sides of a holdout when other rows began or ceased to repeat](copies-change-sides-when-other-rows-repeat.md) |  | fixed |
 | PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
 | PROMISE | [A job whose first iterations had far wider examples than the later ones was accepted, and then ran out of memory](early-iteration-with-wide-examples-ran-out-of-memory.md) |  | fixed |
 | PROMISE | [After an early stop, a new `weight_decay` did not start training again](early-stop-ignored-weight-decay.md) | C5 | fixed |
+| PROMISE | [`EXPLAIN TRAIN` in a transaction took the model from its snapshot, but the source from the present](explain-train-read-outside-its-transaction.md) |  | fixed |
 | PROMISE | [An export of a model that does not exist was answered with HTTP 500](export-of-a-missing-model-answered-500.md) |  | fixed |
 | PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
 | PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
@@ -219,8 +220,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
 | PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
 | PROMISE | [A lost version could not be computed again once today's query no longer ran](no-recomputing-once-the-source-was-gone.md) | C16 | fixed |
-| PROMISE | [A job with a holdout can fail for memory once a large source of vectors has repeated rows](numbering-copies-of-large-vectors-runs-out-of-memory.md) |  | **open** |
-| PROMISE | [A job that runs across the upgrade is not checked for the iterations before its oldest kept version](older-job-is-checked-only-since-its-oldest-version.md) |  | **open** |
+| PROMISE | [A job with a holdout could fail for memory once a large source of vectors had repeated rows](numbering-copies-of-large-vectors-runs-out-of-memory.md) |  | fixed |
+| PROMISE | [A job that ran across the upgrade was not checked for the iterations before its oldest kept version](older-job-is-checked-only-since-its-oldest-version.md) |  | fixed |
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |

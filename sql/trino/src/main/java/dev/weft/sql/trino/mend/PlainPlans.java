@@ -42,7 +42,7 @@ import java.util.Set;
 public final class PlainPlans {
     private static final Set<Type> FLOATING = Set.of(REAL, DOUBLE);
     private static final Set<Type> CAST_FREELY = Set.of(BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE);
-    private static final Set<Type> OF_THE_CALENDAR = Set.of(DATE, INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH);
+    private static final Set<Type> INTERVALS = Set.of(INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH);
 
     /** Those whose last bit depended on the processor, such as {@code ln}, are not among them. */
     private static final Set<String> FUNCTIONS = Set.of(
@@ -78,9 +78,14 @@ public final class PlainPlans {
     }
 
     private static boolean isPlain(Expression expression) {
+        if (expression instanceof Constant constant) {
+            // Computed intervals wrapped round, and -0 was taken for 0.
+            return INTERVALS.contains(constant.type())
+                    || (isPlain(constant.type()) && !Double.valueOf(-0.0).equals(constant.value()));
+        }
         return isPlain(expression.type())
                 && switch (expression) {
-                    case Reference _, Constant _ -> true;
+                    case Reference _ -> true;
                     case IsNull test when test.value() instanceof Reference -> true;
                     // This is how a literal such as 0.5 comes to be compared with a double.
                     case Cast cast
@@ -112,7 +117,7 @@ public final class PlainPlans {
     }
 
     private static boolean isPlain(Type type) {
-        return isCastFreely(type) || OF_THE_CALENDAR.contains(type);
+        return isCastFreely(type) || type.equals(DATE);
     }
 
     private static boolean isCastFreely(Type type) {
