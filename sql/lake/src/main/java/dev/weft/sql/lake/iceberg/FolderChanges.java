@@ -8,6 +8,8 @@ import io.airlift.slice.Slice;
 import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableProperties;
+import io.trino.plugin.iceberg.procedure.IcebergTableExecuteHandle;
+import io.trino.plugin.iceberg.procedure.IcebergTableProcedureId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
@@ -95,6 +97,12 @@ final class FolderChanges {
                 unfinished.set(new Creation(home, ((ConnectorSession) arguments[0]).getQueryId()));
             } else if (method.getName().equals("finishCreateTable")) {
                 prepareCommit((Collection<?>) arguments[2]);
+            } else if (method.getName().equals("executeTableExecute")
+                    && arguments[1] instanceof IcebergTableExecuteHandle execution
+                    && execution.procedureId() == IcebergTableProcedureId.REMOVE_ORPHAN_FILES) {
+                TableFolder.of(folder, execution.schemaTableName().getTableName())
+                        .lodgers()
+                        .checkNone();
             } else if (CHANGES_TO_A_TABLE.contains(method.getName())) {
                 Stream.of(arguments)
                         .filter(IcebergTableHandle.class::isInstance)

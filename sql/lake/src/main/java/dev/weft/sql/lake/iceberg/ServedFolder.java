@@ -7,12 +7,14 @@ import io.trino.filesystem.TrinoFileSystem;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
@@ -68,7 +70,7 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
         return TableFolder.ownAmong(entries, Set.of());
     }
 
-    /** The files here that the table names, and those that its failed writes left. */
+    /** The files here that the table names, and its older versions. What failed writes left stays, since a lodger's files look the same. */
     List<Location> filesOf(TableMetadata table) {
         Set<String> keys = TableFolder.filesNamedBy(() -> table, files).stream()
                 .filter(file -> file.host().equals(location.host()))
@@ -77,20 +79,25 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
         Set<String> named = entries.keySet().stream()
                 .filter(path -> keys.contains(entries.get(path).location().path()))
                 .collect(Collectors.toSet());
-        return ownFiles(named);
+        return mayBeShared()
+                ? named.stream().map(path -> entries.get(path).location()).toList()
+                : TableFolder.namedOrAboutVersions(entries, named);
     }
 
-    /** The files with the named paths, and all others that are known to be of the folder's one table. */
-    List<Location> ownFiles(Set<String> named) {
-        List<FileEntry> own =
-                mayBeShared() ? named.stream().map(entries::get).toList() : TableFolder.ownAmong(entries, named);
-        return own.stream().map(FileEntry::location).toList();
+    /** The files of the one table whose versions are here, or none if there are several. */
+    List<Location> filesOfOnlyTable() {
+        return mayBeShared()
+                ? List.of()
+                : versions()
+                        .map(this::read)
+                        .max(Comparator.comparingLong(TableMetadata::lastUpdatedMillis))
+                        .map(this::filesOf)
+                        .orElse(List.of());
     }
 
     private boolean mayBeShared() {
         return lacksOwnVersion
-                || entries.keySet().stream()
-                                .filter(path -> path.matches("metadata/" + TableFolder.VERSION))
+                || versions()
                                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tableOfVersion))
                                 .distinct()
                                 .limit(2)
@@ -98,14 +105,21 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
                         > 1;
     }
 
+    private Stream<String> versions() {
+        return entries.keySet().stream().filter(path -> path.matches("metadata/" + TableFolder.VERSION));
+    }
+
     /** A version that cannot be read may be anyone's, so it counts as a table of its own. */
     private String tableOfVersion(String path) {
         try {
-            String version = entries.get(path).location().toString();
-            return String.valueOf(
-                    TableMetadataParser.read(TableFolder.io(files), version).uuid());
+            return String.valueOf(read(path).uuid());
         } catch (RuntimeException _) {
             return path;
         }
+    }
+
+    private TableMetadata read(String version) {
+        return TableMetadataParser.read(
+                TableFolder.io(files), entries.get(version).location().toString());
     }
 }

@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
@@ -103,11 +102,12 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                     && arguments[1] instanceof IcebergTableExecuteHandle execution) {
                 ScopedValue.CallableOp<Object, Throwable> procedure = () -> Overlay.call(metadata, method, arguments);
                 return switch (execution.procedureId()) {
-                    case REMOVE_ORPHAN_FILES ->
-                        ScopedValue.where(
-                                        SEEKING_ORPHANS,
-                                        currentVersion((ConnectorSession) arguments[0], execution.schemaTableName()))
+                    case REMOVE_ORPHAN_FILES -> {
+                        var session = (ConnectorSession) arguments[0];
+                        lodgersOf(session, execution).checkNone();
+                        yield ScopedValue.where(SEEKING_ORPHANS, currentVersion(session, execution.schemaTableName()))
                                 .call(procedure);
+                    }
                     case EXPIRE_SNAPSHOTS ->
                         ScopedValue.where(EXPIRING, Location.of(execution.tableLocation()))
                                 .call(procedure);
@@ -122,7 +122,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().equals("deleteDirectory")) {
                 files.deleteFiles(
-                        ServedFolder.ofView(files, (Location) arguments[0]).ownFiles(Set.of()));
+                        ServedFolder.ofView(files, (Location) arguments[0]).filesOfOnlyTable());
                 return null;
             }
             if (method.getName().startsWith("deleteFile") && EXPIRING.isBound()) {
@@ -156,6 +156,17 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                                     + " and still names the files there, so it cannot be changed; copy it with CREATE TABLE AS");
                 }
             }
+        }
+    }
+
+    private Lodgers<SchemaTableName> lodgersOf(ConnectorSession session, IcebergTableExecuteHandle host) {
+        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+            List<SchemaTableName> others =
+                    catalogs.get().create(session.getIdentity()).listIcebergTables(session, List.of()).stream()
+                            .filter(table -> !table.equals(host.schemaTableName()))
+                            .toList();
+            return new Lodgers<>(
+                    Location.of(host.tableLocation()), others, table -> List.of(currentVersion(session, table)));
         }
     }
 

@@ -49,20 +49,24 @@ record TableFolder(LakeFolder catalog, Location location) {
     static final Pattern VERSION =
             Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
 
+    /** The paths of a table's versions, of the hint at the latest, and of their checksums. */
+    private static final Pattern ABOUT_VERSIONS =
+            Pattern.compile("metadata/\\.?(" + VERSION + "|version-hint\\.text)(\\.crc)?");
+
     /** The paths that Iceberg's writers give to a table's files. Any other file that no version names is someone else's. */
     private static final Pattern WRITTEN_BY_ICEBERG = Pattern.compile(String.join(
             "|",
             "data/(.*/)?(dv-|sorting-file-writer-)?" + QUERY + "-" + UUID + "(\\.\\w+)?",
             "data/(.*/)?\\.?\\d{5}-\\d+-" + UUID + "[-\\w]*\\.(parquet|orc|avro|puffin)(\\.crc)?",
             "metadata/[^/]*" + UUID + "[^/]*\\.(avro|stats)(\\.crc)?",
-            "metadata/\\.?(" + VERSION + "|version-hint\\.text)(\\.crc)?",
+            ABOUT_VERSIONS.pattern(),
             "metadata/\\." + UUID));
 
     /** The path of a version of another table, whose folder is the group. */
     private static final Pattern NESTED_VERSION = Pattern.compile("(.+/)metadata/" + VERSION);
 
     /** The properties, present and former, that say where a table's new data files go. */
-    private static final List<String> DATA_PATHS =
+    static final List<String> DATA_PATHS =
             List.of("write.data.path", "write.object-storage.path", "write.folder-storage.path");
 
     static final String METADATA_PATH = "write.metadata.path";
@@ -180,10 +184,26 @@ record TableFolder(LakeFolder catalog, Location location) {
 
     /** The files here that a search for orphans may delete, if no version names them. */
     List<FileEntry> filesOfIcebergWriters() {
-        return ownFiles(Set.of());
+        return ownAmong(allFiles(), Set.of());
     }
 
-    /** Deletes the files in this folder that the table names, and those that its failed writes left. All others stay. */
+    Lodgers<String> lodgers() {
+        Map<String, Location> others = new TreeMap<>(catalog.tables());
+        others.values().remove(location);
+        return new Lodgers<>(location, others.keySet(), name -> new TableFolder(catalog, others.get(name)).latest());
+    }
+
+    private List<TableMetadata> latest() {
+        return Stream.ofNullable(versions().lastEntry())
+                .flatMap(latest -> latest.getValue().stream())
+                .map(this::read)
+                .toList();
+    }
+
+    /**
+     * Deletes the files in this folder that the table names. Those that failed writes left would keep the next table out, so they go too,
+     * unless they may be a lodger's. All others stay.
+     */
     void drop() {
         markers().duringDrop(() -> {
             deleteFiles();
@@ -233,20 +253,31 @@ record TableFolder(LakeFolder catalog, Location location) {
                 }
             }
             // A version that has come since is withdrawn by its writer, or is that of another program's new table.
-            List<Location> files =
-                    ownFiles(named).stream().map(FileEntry::location).toList();
-            if (files.stream()
+            Map<String, FileEntry> all = allFiles();
+            List<Location> likely =
+                    ownAmong(all, named).stream().map(FileEntry::location).toList();
+            if (likely.stream()
                     .noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
-                catalog.files().deleteFiles(files);
+                List<Location> certain = namedOrAboutVersions(all, named);
+                boolean hasLeftovers = !Set.copyOf(certain).containsAll(likely);
+                catalog.files().deleteFiles(hasLeftovers && lodgers().mayExist() ? certain : likely);
             }
             return null;
         });
     }
 
-    private List<FileEntry> ownFiles(Set<String> named) {
+    private Map<String, FileEntry> allFiles() {
         Map<String, FileEntry> all = new HashMap<>();
         catalog.walk(location, all::put);
-        return ownAmong(all, named);
+        return all;
+    }
+
+    /** The files that are surely a table's own, if no other keeps its versions in the same folder. */
+    static List<Location> namedOrAboutVersions(Map<String, FileEntry> all, Set<String> named) {
+        return all.keySet().stream()
+                .filter(path -> named.contains(path) || ABOUT_VERSIONS.matcher(path).matches())
+                .map(path -> all.get(path).location())
+                .toList();
     }
 
     /**
