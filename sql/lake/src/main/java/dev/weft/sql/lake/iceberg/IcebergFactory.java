@@ -6,11 +6,14 @@ import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
+import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.ReadFields;
 import dev.weft.sql.lake.folder.BatchLimit;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.RowGroups;
 import dev.weft.sql.lake.folder.StorageSettings;
 import dev.weft.sql.spi.Overlay;
 import io.trino.filesystem.Location;
@@ -57,7 +60,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Trino's Iceberg connector, over a folder or over a catalog service. */
 public final class IcebergFactory implements ConnectorFactory {
@@ -226,8 +229,10 @@ public final class IcebergFactory implements ConnectorFactory {
             if (!(split instanceof IcebergSplit file)) {
                 return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
+            ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(base.createPageSource(
+                    transaction, BatchLimit.of(1, session), rowGroupAt(start, file), table, credentials, columns, filter, memory));
             ConnectorSession limited =
-                    BatchLimit.of(checkFile(files.apply(session, credentials), file, columns), session);
+                    BatchLimit.of(checkFile(files.apply(session, credentials), file, columns, reader), session);
             ConnectorPageSource source =
                     base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
@@ -244,26 +249,28 @@ public final class IcebergFactory implements ConnectorFactory {
             return base.getMemoryUsage();
         }
 
-        /** Returns how many rows a batch may have. A column may have been renamed since the file was written, so one without a number is checked in any case. */
-        private static int checkFile(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns) {
-            Set<Integer> read = columns.stream()
-                    .map(column -> ((IcebergColumnHandle) column)
-                            .getBaseColumnIdentity()
-                            .getId())
-                    .collect(Collectors.toSet());
-            if (read.isEmpty()
+        /** Returns how many rows a batch may have. */
+        private static int checkFile(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
+            if (columns.isEmpty()
                     || part.fileFormat() != IcebergFileFormat.PARQUET
                     || part.parquetFileDecryptionData().isPresent()) {
                 return Integer.MAX_VALUE;
             }
+            var fields = ReadFields.byNumber(columns.stream()
+                    .map(IcebergColumnHandle.class::cast)
+                    .map(column -> Stream.concat(Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream()).toList())
+                    .toList());
             return Footers.with(
                     files,
                     Location.of(part.path()),
                     part.fileSize(),
-                    file -> file.check(
-                            (_, id) -> id.isEmpty() || read.contains(id.getAsInt()),
-                            part.start(),
-                            part.start() + part.length()));
+                    file -> file.check(fields, part.start(), part.start() + part.length(), reader));
+        }
+
+        private static IcebergSplit rowGroupAt(long start, IcebergSplit part) {
+            return new IcebergSplit(part.path(), start, 1, part.fileSize(), part.fileRecordCount(), part.fileFormat(), part.specId(),
+                    part.partitionValues(), part.deletes(), part.splitWeight(), part.fileStatisticsDomain(), part.affinityKey(),
+                    part.dataSequenceNumber(), part.fileFirstRowId(), part.parquetFileDecryptionData());
         }
     }
 }

@@ -23,10 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.parquet.io.ColumnIO;
@@ -48,6 +46,12 @@ public final class ForeignParquet {
     public interface Bytes {
         /** Fills what remains of the buffer. */
         void read(long position, ByteBuffer into) throws IOException;
+    }
+
+    /** A reader whose filter may spare it some row groups. */
+    @FunctionalInterface
+    public interface Skipping {
+        boolean skipsRowGroupAt(long start) throws IOException;
     }
 
     /** Where a row group's bytes lie; {@code end} is exclusive. */
@@ -97,24 +101,24 @@ public final class ForeignParquet {
 
     /**
      * Checks some columns, in the row groups that begin within a range of bytes, before another reader takes them up. It compares
-     * their pages' checksums, if they have any, and refuses pages and rows that do not fit.
+     * their pages' checksums, if they have any, and refuses pages and rows that do not fit, unless that reader skips them.
      *
-     * @param columns is given each column's name in lower case, and the number by which Iceberg knows it
      * @return how many rows fit in a batch, whichever come together
      */
-    public int check(BiPredicate<String, OptionalInt> columns, long start, long end) throws IOException {
+    public int check(ReadFields<?> fields, long start, long end, Skipping reader) throws IOException {
+        Predicate<List<String>> isRead = fields.chunksIn(schema);
         int batchRows = BATCH_ROWS_MAX;
         for (BlockMetadata group : footer.getBlocks(start, end - start)) {
             List<ColumnChunkMetadata> read = group.columns().stream()
-                    .filter(chunk -> {
-                        String name = chunk.getPath().toArray()[0];
-                        var id = schema.getType(name).getId();
-                        return columns.test(
-                                name.toLowerCase(Locale.ROOT),
-                                id == null ? OptionalInt.empty() : OptionalInt.of(id.intValue()));
-                    })
+                    .filter(chunk -> isRead.test(List.of(chunk.getPath().toArray())))
                     .toList();
-            batchRows = Math.min(batchRows, check(read));
+            try {
+                batchRows = Math.min(batchRows, check(read));
+            } catch (TooLargeException e) {
+                if (!reader.skipsRowGroupAt(group.columns().getFirst().getStartingPos())) {
+                    throw e;
+                }
+            }
         }
         return batchRows;
     }
