@@ -7,16 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Sql;
 import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other programs put far more wide rows in one page or one row group than Weft does. */
 final class WideForeignRowsTest {
@@ -43,6 +50,44 @@ final class WideForeignRowsTest {
         assertThat(sql.longValue("SELECT max(id) FROM folders.main.huge")).isEqualTo(16_383);
         assertThatThrownBy(() -> sql.rows("SELECT cardinality(a) FROM folders.main.huge WHERE id = 12000"))
                 .hasMessageContaining("its pages are too large for this node's memory");
+    }
+
+    /** The second of three row groups has a row of 250 MB. In Iceberg the file is known by its fields' numbers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"folders", "tables"})
+    void whatCannotFitFailsOnlyTheQueriesThatWouldReadIt(String catalog) throws IOException, SQLException {
+        String rows = """
+                SELECT id, {'n': -id, 'words': list_transform(range(IF(id = 3000, 50000, 2)), k -> repeat('u', IF(id = 3000, 5000, 1)))} r
+                FROM range(6144) t(id)""";
+        String options = ", ROW_GROUP_SIZE 2048, FIELD_IDS {id: 1, r: {__duckdb_field_id: 2, n: 3, words: {__duckdb_field_id: 4, element: 5}}}";
+        if (catalog.equals("folders")) {
+            write("partly", rows, options);
+        } else {
+            createInIcebergFrom(write("_partly", rows, options));
+        }
+        String table = catalog + ".main.partly";
+
+        assertThat(sql.longValue("SELECT sum(cardinality(r.words)) FROM %s WHERE id IN (5, 6000)".formatted(table)))
+                .isEqualTo(4);
+        assertThat(sql.longValue("SELECT r.n FROM %s WHERE id = 3000".formatted(table))).isEqualTo(-3000);
+        for (String filter : List.of("id = 3000", "id IN (5, 2999)", "id % 2 = 1")) {
+            assertThatThrownBy(() -> sql.rows("SELECT max(cardinality(r.words)) FROM %s WHERE %s".formatted(table, filter)))
+                    .hasMessageContaining("its rows may be too large");
+        }
+    }
+
+    /** Puts the file in the place of a larger one of Weft's, and pads it before its footer to the length that the table records. */
+    private void createInIcebergFrom(Path file) throws IOException {
+        sql.execute("""
+                CREATE TABLE tables.main.partly WITH (compression_codec = 'NONE') AS
+                SELECT id, CAST(ROW(-id, ARRAY[to_hex(sha512(to_big_endian_64(id)))]) AS row(n bigint, words array(varchar))) r
+                FROM UNNEST(sequence(0, 6143)) t(id)""");
+        Path own = Path.of(URI.create((String) sql.value("SELECT DISTINCT \"$path\" FROM tables.main.partly")));
+        byte[] bytes = Files.readAllBytes(file);
+        int tail = 8 + ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        byte[] padded = Arrays.copyOf(bytes, (int) Files.size(own));
+        System.arraycopy(bytes, bytes.length - tail, padded, padded.length - tail, tail);
+        Files.write(own, padded);
     }
 
     /** Loading would refuse this page. */
@@ -96,11 +141,16 @@ final class WideForeignRowsTest {
     }
 
     private static void write(String table, String query) throws IOException, SQLException {
+        write(table, query, "");
+    }
+
+    private static Path write(String table, String query, String options) throws IOException, SQLException {
         Path file = Files.createDirectories(folders.resolve(table)).resolve("rows.parquet");
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duck.createStatement()) {
             statement.execute("SET threads = 1");
-            statement.execute("COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, file));
+            statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, options));
         }
+        return file;
     }
 }

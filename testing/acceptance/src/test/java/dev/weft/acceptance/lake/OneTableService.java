@@ -25,7 +25,6 @@ final class OneTableService implements AutoCloseable {
 
     /** @param version the file of the table's current version, below the bucket {@code lake} */
     OneTableService(Path version) throws IOException {
-        String location = version.toString().replaceFirst(".*/buckets/", "s3://");
         answers = new ConcurrentHashMap<>(Map.of(
                 "/v1/config",
                 "{\"defaults\": {}, \"overrides\": {}}",
@@ -36,11 +35,24 @@ final class OneTableService implements AutoCloseable {
                 "/v1/namespaces/main/views",
                 "{\"identifiers\": []}",
                 TABLE,
-                "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version))));
+                description(version)));
         folder = version.getParent().getParent();
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 0);
         server.createContext("/", this::answer);
         server.start();
+    }
+
+    /** Adds a second table, which can only be looked at. */
+    void alsoList(String table, Path version) throws IOException {
+        answers.put("/v1/namespaces/main/tables/" + table, description(version));
+        answers.compute(
+                "/v1/namespaces/main/tables",
+                (_, list) -> list.replace("}]", "}, {\"namespace\": [\"main\"], \"name\": \"%s\"}]".formatted(table)));
+    }
+
+    private static String description(Path version) throws IOException {
+        String location = version.toString().replaceFirst(".*/buckets/", "s3://");
+        return "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version));
     }
 
     /** The statement that attaches this service, with further properties. */

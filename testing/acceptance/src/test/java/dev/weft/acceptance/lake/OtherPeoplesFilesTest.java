@@ -24,7 +24,6 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -451,30 +450,73 @@ final class OtherPeoplesFilesTest {
     }
 
     /** The drop is held just before it deletes the manifest, whose name the next table's has too. */
-    @ParameterizedTest
-    @ValueSource(strings = {"before", "after"})
-    void aSlowDropTakesNoConfirmedFolderOfParquetWithIt(String creationBegins) throws IOException {
-        try (var lake = Warehouse.attach("outrun" + creationBegins, "parquet", "s3");
+    @Test
+    void aSlowDropTakesNoConfirmedFolderOfParquetWithIt() throws IOException {
+        try (var lake = Warehouse.attach("outrun", "parquet", "s3");
                 var second = new HoldingRelay(s3.endpoint())) {
-            String creation = "CREATE TABLE #.t AS SELECT 42 x";
-            var early = Optional.of(creation)
-                    .filter(_ -> creationBegins.equals("before"))
-                    .map(statement -> heldAt(second, "PUT \\S*_weft_unfinished", lake, statement));
+            var early = heldAt(second, "PUT \\S*_weft_unfinished", lake, "CREATE TABLE #.t AS SELECT 42 x");
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             var drop = heldAt(relay, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
             lake.execute("DROP TABLE t");
-            if (early.isPresent()) {
-                second.release();
-                assertThatThrownBy(early.get()::join).hasMessageContaining("may or may not exist");
-            } else {
-                lake.refuses(creation.replace("#.", ""), "is still being changed");
-            }
+            second.release();
+            assertThatThrownBy(early::join).hasMessageContaining("may or may not exist");
             relay.release();
             drop.join();
 
             assertThat(lake.session().column("SHOW TABLES")).isEmpty();
-            lake.execute(creation.replace("#.", ""));
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
+    /** The held drop is like that of a dead gateway, until it wakes and leaves the manifest's name free for a rival of the new table. */
+    @Test
+    void aFolderOfParquetThatIsMadeDuringAnUnfinishedDropOutlivesIt() throws IOException {
+        try (var lake = Warehouse.attach("outliving", "parquet", "s3");
+                var second = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            var drop = heldAt(relay, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
+            lake.execute("DROP TABLE t");
+            var rival = heldAt(second, "PUT \\S*_weft_unfinished", lake, "CREATE TABLE #.t AS SELECT 2 x");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            relay.release();
+            drop.join();
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+
+            second.release();
+            assertThatThrownBy(rival::join).hasMessageContaining("may or may not exist");
+            assertThat(lake.session().column("SHOW TABLES")).containsExactly("t");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEmpty();
+        }
+    }
+
+    /** The two files are what a death in a drop and a death in a commit leave. */
+    @Test
+    void whatDeadGatewaysLeftInAFolderOfParquetBlocksNoStatement() throws IOException {
+        try (var lake = Warehouse.attach("bereft", "parquet", "disk")) {
+            lake.write("t/.changing-drop-" + UUID.randomUUID(), "");
+            lake.write("t/." + UUID.randomUUID(), "{");
+            Map<String, Integer> left = lake.files();
+            for (int x : List.of(1, 2)) {
+                lake.execute("CREATE TABLE t AS SELECT %d x".formatted(x));
+                assertThat(lake.folder().resolve("t/_weft_files.json")).exists();
+                assertThat(lake.session().column("TABLE t")).containsExactly(x);
+                lake.execute("DROP TABLE t");
+            }
+            assertThat(lake.files()).isEqualTo(left);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "dead-change-blocks-an-iceberg-tables-name", failsWith = "is still being changed")
+    void norDoesWhatOneLeftInAnIcebergTable() throws IOException {
+        try (var lake = Warehouse.attach("bereft", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t (x integer)");
+            lake.write("t/metadata/.changing-drop-" + UUID.randomUUID(), "");
+            lake.execute("DROP TABLE t");
+            lake.execute("CREATE TABLE t (x integer)");
         }
     }
 
@@ -507,11 +549,10 @@ final class OtherPeoplesFilesTest {
             Await.until("the commit is about to be withdrawn", relay::isHolding);
             dropping.release();
             drop.join();
-            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
             relay.release();
             assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
 
-            lake.execute("CREATE TABLE t AS SELECT 42 x");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }
@@ -746,7 +787,6 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
-    @KnownBug(value = "drop-takes-the-data-of-a-lodger-for-leftovers", failsWith = "the lodger's data")
     void aTableSparesAnotherInItsFolderThatKeepsItsVersionsElsewhere() throws IOException {
         try (var lake = Warehouse.attach("hosting", "iceberg", "s3");
                 var host = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json");
@@ -761,6 +801,34 @@ final class OtherPeoplesFilesTest {
             lake.execute("DROP TABLE hosting.main.t");
 
             assertThat(data).as("the lodger's data").exists();
+        }
+    }
+
+    /** Each is dropped or searched while the file of a lodger, which is old enough for an orphan, lies among its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"service", "folder"})
+    void noDeletionTakesALodgersDataForLeftovers(String way) throws IOException {
+        try (var lake = Warehouse.attach("lodged" + way, "iceberg", "s3");
+                var lodger = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path own = filesIn(lake.folder().resolve("t/data")).getFirst();
+            createLodger(lake);
+            lake.execute(lodger.attachment("lodger_" + way, keys(s3.endpoint())));
+            lake.execute("INSERT INTO lodger_%s.main.t VALUES 2".formatted(way));
+            for (Path file : filesIn(lake.folder())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            }
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                service.alsoList("aside", lake.folder().resolve("aside/metadata/v1.metadata.json"));
+                if (way.equals("service")) {
+                    lake.execute(service.attachment("host", keys(s3.endpoint())));
+                    lake.execute("USE host.main");
+                }
+                lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "aside writes there too");
+                lake.execute("DROP TABLE t");
+            }
+            assertThat(own).doesNotExist();
+            assertThat(lake.session().column("TABLE lodger_%s.main.t".formatted(way))).containsExactly(2);
         }
     }
 

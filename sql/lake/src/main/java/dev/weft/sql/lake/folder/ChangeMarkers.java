@@ -7,6 +7,8 @@ import io.trino.filesystem.Location;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Keeps a commit or a drop from striking the next table in the same folder. A folder offers no lock, and a gateway can be paused
  * between any check and its next step. So each such change has an empty file in the folder from before its first check until after
- * its last step, and no table is made while one of those is there.
+ * its last step. While one of those is there, no Iceberg table is made, and a folder of Parquet only in a way that the change cannot harm.
  */
 public record ChangeMarkers(LakeFolder catalog, Location folder) {
     private static final String PREFIX = ".changing-";
@@ -33,6 +35,17 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
 
     public <T> T duringDrop(LakeFolder.Work<T> drop) {
         return during(PREFIX + "drop-", () -> catalog.reach(drop));
+    }
+
+    /** The names of the markers that are there now. */
+    public Set<String> present() {
+        Set<String> names = new HashSet<>();
+        catalog.walk(folder, (name, _) -> {
+            if (isMarker(name)) {
+                names.add(name);
+            }
+        });
+        return names;
     }
 
     public void checkNone() {

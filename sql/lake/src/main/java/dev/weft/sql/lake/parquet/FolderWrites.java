@@ -54,14 +54,16 @@ final class FolderWrites implements ConnectorMetadata {
     /** The write that has begun and has not tried to commit. */
     private final AtomicReference<FolderSink.Target> unfinished = new AtomicReference<>();
 
+    /** The markers of the drops that were unfinished before that write had any file, and so will delete none of them. */
+    private volatile Set<String> earlierDrops = Set.of();
+
     /**
      * What a drop deletes.
      *
-     * @param write the write that made the table's {@code files}
      * @param markers those of {@link UnfinishedWrites}
      */
     private record Contents(
-            Optional<String> write, List<Location> files, List<Location> leftovers, Set<Location> markers) {}
+            Optional<TableFiles.Manifest> manifest, List<Location> files, List<Location> leftovers, Set<Location> markers) {}
 
     FolderWrites(LakeFolder folder) {
         this.folder = folder;
@@ -114,7 +116,7 @@ final class FolderWrites implements ConnectorMetadata {
         }
         table.getColumns().forEach(column -> ParquetMetastore.hiveType(column));
         Location location = folder.locateNew(table.getTable().getTableName());
-        new ChangeMarkers(folder, location).checkNone();
+        earlierDrops = new ChangeMarkers(folder, location).present();
         var target = new FolderSink.Target(
                 location.toString(),
                 UUID.randomUUID().toString(),
@@ -167,17 +169,26 @@ final class FolderWrites implements ConnectorMetadata {
 
     /**
      * Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. A drop
-     * of that table that is still under way may yet delete this one's manifest.
+     * of that table that is still under way may yet delete this one's files or its manifest. A drop that began before this write can
+     * reach only the manifest, which therefore gets a spare.
      */
     private void confirm(FolderSink.Target target, List<String> files) {
         Location table = Location.of(target.location());
+        var manifest = new TableFiles.Manifest(files);
         try {
-            boolean isBeingDropped = pathsIn(table).stream().anyMatch(ChangeMarkers::isMarker);
+            if (!earlierDrops.isEmpty()) {
+                folder.reach(() -> folder.publish(TableFiles.spareManifest(table, target.write()), Json.toBytes(manifest)));
+            }
+            boolean isBeingDropped = !earlierDrops.containsAll(new ChangeMarkers(folder, table).present());
             boolean isWhole = pathsIn(table).containsAll(files);
-            if (isWhole && !isBeingDropped && isPublished(table, files)) {
+            boolean hasRival = !Set.of(manifest).containsAll(TableFiles.manifests(folder, table));
+            if (isWhole && !isBeingDropped && !hasRival && isPublished(table, files)) {
                 return;
             }
-            if (!isWhole) {
+            if (!earlierDrops.isEmpty()) {
+                deleteSpareManifest(table, target.write());
+            }
+            if (!isWhole || hasRival) {
                 withdraw(target, files);
             }
         } catch (TrinoException e) {
@@ -189,7 +200,7 @@ final class FolderWrites implements ConnectorMetadata {
                 null);
     }
 
-    /** The marker keeps the next table's manifest from coming between the check and the deletion. */
+    /** The marker warns the next table that its manifest may come between the check and the deletion. */
     private void withdraw(FolderSink.Target target, List<String> files) {
         Location table = Location.of(target.location());
         new ChangeMarkers(folder, table).duringDrop(() -> {
@@ -201,8 +212,15 @@ final class FolderWrites implements ConnectorMetadata {
         });
     }
 
+    private void deleteSpareManifest(Location table, String write) {
+        folder.reach(() -> {
+            folder.files().deleteFile(TableFiles.spareManifest(table, write));
+            return null;
+        });
+    }
+
     private boolean isPublished(Location table, List<String> files) {
-        return TableFiles.manifest(folder, table).equals(Optional.of(new TableFiles.Manifest(files)));
+        return TableFiles.read(folder, table.appendPath(TableFiles.MANIFEST)).equals(Optional.of(new TableFiles.Manifest(files)));
     }
 
     private Set<String> pathsIn(Location table) {
@@ -236,9 +254,11 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
-        // A refusal comes before the marker, so that it leaves another program's folder untouched.
-        contentsOf(table);
-        Contents dropped = new ChangeMarkers(folder, table).duringDrop(() -> unpublish(table));
+        // The folder is listed before the marker is made. So a refusal leaves it untouched, and a write that has seen the marker is spared.
+        Contents dropped = contentsOf(table);
+        if (!new ChangeMarkers(folder, table).duringDrop(() -> unpublish(table, dropped))) {
+            return;
+        }
         // No other table has files of these names, so a gateway that dies among them need leave no marker of its drop.
         folder.reach(() -> {
             folder.files().deleteFiles(dropped.files());
@@ -248,17 +268,21 @@ final class FolderWrites implements ConnectorMetadata {
         });
     }
 
-    /** Deletes a table's manifest, and returns what was in its folder. */
-    private Contents unpublish(Location table) throws IOException {
-        Contents contents = contentsOf(table);
+    /** Deletes a table's manifest, or returns false if another statement has dropped that table since its folder was listed. */
+    private boolean unpublish(Location table, Contents contents) throws IOException {
+        if (contents.manifest().isEmpty() || !contents.manifest().equals(TableFiles.manifest(folder, table))) {
+            return false;
+        }
         // These may be of a write that is under way, which can commit as soon as the manifest is gone.
         folder.files().deleteFiles(contents.leftovers());
-        // Without their manifest the table's own files are leftovers too, should this gateway get no further.
-        if (contents.write().isPresent()) {
-            new UnfinishedWrites(folder, table).mark(contents.write().get());
+        Optional<String> write = contents.manifest().flatMap(TableFiles::writeOf);
+        if (write.isPresent()) {
+            // Without their manifest the table's own files are leftovers too, should this gateway get no further.
+            new UnfinishedWrites(folder, table).mark(write.get());
+            deleteSpareManifest(table, write.get());
         }
         folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-        return contents;
+        return true;
     }
 
     /** Looks at a table's folder, and refuses unless all that is in it may be deleted. */
@@ -279,13 +303,12 @@ final class FolderWrites implements ConnectorMetadata {
                 markers.add(table.appendPath(path));
             } else if (TableFiles.isWrittenFor(table, path)) {
                 throw TableFiles.ofUnknownOrigin(table, path);
-            } else if (!path.equals(TableFiles.MANIFEST) && !ChangeMarkers.isMarker(path)) {
+            } else if (!TableFiles.isManifest(path) && !TableFiles.isDraft(path) && !ChangeMarkers.isMarker(path)) {
                 throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
             }
         });
-        Optional<String> write = manifest.flatMap(TableFiles::writeOf);
-        write.map(writes::marker).ifPresent(markers::add);
-        return new Contents(write, files, leftovers, markers);
+        manifest.flatMap(TableFiles::writeOf).map(writes::marker).ifPresent(markers::add);
+        return new Contents(manifest, files, leftovers, markers);
     }
 
     void abandon() {

@@ -31,6 +31,14 @@ import java.util.stream.Stream;
 final class TableFiles {
     static final String MANIFEST = "_weft_files.json";
 
+    /**
+     * A table that is made while a drop of an earlier one is unfinished has a spare manifest in this folder, under a name of its own. The
+     * gateway of that drop may only be paused, and may yet delete {@link #MANIFEST}.
+     */
+    private static final String SPARES = "_weft_spare";
+
+    private static final Pattern SPARE = Pattern.compile(SPARES + "/[-0-9a-f]{36}\\.json");
+
     /** The groups are the folder's mark, which earlier releases did not write, and the statement's. */
     private static final Pattern WEFTS_FILE =
             Pattern.compile("weft-(?:([0-9a-f]{16})-)?([-0-9a-f]{36})-[-0-9a-f]{36}\\.parquet");
@@ -53,6 +61,19 @@ final class TableFiles {
 
     static String prefix(Location table, String write) {
         return "weft-" + mark(table) + "-" + write + "-";
+    }
+
+    static Location spareManifest(Location table, String write) {
+        return table.appendPath(SPARES).appendPath(write + ".json");
+    }
+
+    static boolean isManifest(String path) {
+        return path.equals(MANIFEST) || SPARE.matcher(path).matches();
+    }
+
+    /** Whether a file is a manifest that is being written to a file system, or that a gateway died over. */
+    static boolean isDraft(String path) {
+        return path.matches("(" + SPARES + "/)?\\.[-0-9a-f]{36}");
     }
 
     static boolean isWrittenFor(Location table, String path) {
@@ -136,7 +157,7 @@ final class TableFiles {
     static boolean anyCommitted(LakeFolder folder, Location table) {
         Predicate<String> isLeftover = new UnfinishedWrites(folder, table).leftovers(Optional.empty());
         return folder.anyFile(
-                table, (path, entry) -> path.equals(MANIFEST) || isData(path, entry) && !isLeftover.test(path));
+                table, (path, entry) -> isManifest(path) || isData(path, entry) && !isLeftover.test(path));
     }
 
     /** Refuses a location that is itself a table of another format, or a part of one, since its subfolders would pass for tables. */
@@ -152,10 +173,31 @@ final class TableFiles {
                 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
     }
 
+    /** A table's manifest, or its spare. Two that differ are of rival creations, of which at least one is being withdrawn. */
     static Optional<Manifest> manifest(LakeFolder folder, Location table) {
-        Location file = table.appendPath(MANIFEST);
-        return folder.reach(() -> folder.files().newInputFile(file).exists()
-                ? Optional.of(Json.read(folder.read(file), Manifest.class))
+        Set<Manifest> found = manifests(folder, table);
+        if (found.size() > 1) {
+            throw refusal(table + " has manifests of two tables, in " + MANIFEST + " and " + SPARES
+                    + ". Try again; if a gateway died while it created one of them, delete that one's manifest");
+        }
+        return found.stream().findAny();
+    }
+
+    /** The spares are looked for last, since one is written after its manifest and before that can be lost. */
+    static Set<Manifest> manifests(LakeFolder folder, Location table) {
+        Set<Manifest> found = new HashSet<>();
+        read(folder, table.appendPath(MANIFEST)).ifPresent(found::add);
+        folder.walk(table.appendPath(SPARES), (name, spare) -> {
+            if (isManifest(SPARES + "/" + name)) {
+                read(folder, spare.location()).ifPresent(found::add);
+            }
+        });
+        return found;
+    }
+
+    static Optional<Manifest> read(LakeFolder folder, Location manifest) {
+        return folder.reach(() -> folder.files().newInputFile(manifest).exists()
+                ? Optional.of(Json.read(folder.read(manifest), Manifest.class))
                 : Optional.empty());
     }
 
