@@ -21,6 +21,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -488,7 +490,7 @@ final class OtherPeoplesFilesTest {
             assertThat(lake.session().column("SHOW TABLES")).containsExactly("t");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
             lake.execute("DROP TABLE t");
-            assertThat(lake.files()).isEmpty();
+            assertThat(lake.folder().resolve("t")).doesNotExist();
         }
     }
 
@@ -757,17 +759,18 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    @Test
-    void norDoesACopyInsideItsOriginalsFolder() throws IOException {
-        try (var lake = Warehouse.attach("copy_inside", "iceberg", "s3");
-                var glue = new OneTableGlue(lake.location() + "/original/saved/metadata/v1.metadata.json")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"saved/metadata", "metadata/saved"})
+    void norDoesACopyInsideItsOriginalsFolder(String place) throws IOException {
+        String name = "inside" + place.replace("/", "");
+        String copy = "original/" + place + "/v1.metadata.json";
+        try (var lake = Warehouse.attach(name, "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/" + copy)) {
             lake.execute("CREATE TABLE original AS SELECT 1 x");
-            lake.write(
-                    "original/saved/metadata/v1.metadata.json",
-                    Files.readString(lake.place("original/metadata/v1.metadata.json")));
+            lake.write(copy, Files.readString(lake.place("original/metadata/v1.metadata.json")));
             Map<String, Integer> both = lake.files();
-            lake.execute(glue.attachment("copy_inside", keys(s3.endpoint())));
-            lake.execute("DROP TABLE copy_inside.main.t");
+            lake.execute(glue.attachment(name, keys(s3.endpoint())));
+            lake.execute("DROP TABLE %s.main.t".formatted(name));
             assertThat(lake.files()).isEqualTo(both);
         }
     }
@@ -1058,6 +1061,17 @@ final class OtherPeoplesFilesTest {
             assertThat(lake.session().rows("SELECT * FROM t WHERE x = 2")).containsExactly(List.of(2, "rare"));
             assertThat(lake.session().longValue("SELECT count(*) FROM t WHERE note IS NULL"))
                     .isEqualTo(40);
+
+            // On S3, a file that is written twice in one second has the same time. This one lies ahead, so that the second never ends.
+            var now = FileTime.from(Instant.now().plus(Duration.ofDays(1)));
+            for (int number = 39; number <= 40; number++) {
+                Files.setLastModifiedTime(lake.place("t/%02d.parquet".formatted(number)), now);
+            }
+            for (String name : List.of("draft", "final")) {
+                lake.writeParquet("t/39.parquet", "SELECT 3 x, 4 \"%s\"".formatted(name));
+                Files.setLastModifiedTime(lake.place("t/39.parquet"), now);
+                assertThat(lake.session().column("DESCRIBE t")).containsExactly("x", "note", name);
+            }
         }
     }
 

@@ -58,6 +58,10 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
                 && ("/" + file.path()).startsWith(("/" + folder.path()).replaceFirst("/*$", "/"));
     }
 
+    static boolean holdsDirectly(Location folder, Location file) {
+        return holds(folder, file) && holds(file.parentDirectory(), folder.appendPath(file.fileName()));
+    }
+
     /** The files that a search for orphans may delete, if the table does not name them. */
     List<FileEntry> filesOfIcebergWriters() {
         if (mayBeShared()) {

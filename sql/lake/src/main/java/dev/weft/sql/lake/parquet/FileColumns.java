@@ -14,6 +14,8 @@ import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,9 @@ final class FileColumns {
 
     /** All catalogs together remember one file for so many bytes of heap. That file takes about 150 of them. */
     private static final int HEAP_BYTES_FOR_A_FILE = 8 << 10;
+
+    /** A file's time is kept to a second or two, by another machine's clock. So a newer file may be replaced and keep its time. */
+    private static final Duration SETTLING = Duration.ofSeconds(10);
 
     private static final Cache<HashCode, Set<String>> KNOWN = CacheBuilder.newBuilder()
             .maximumSize(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_FILE)
@@ -56,6 +61,7 @@ final class FileColumns {
                         "%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
         Set<String> names = KNOWN.getIfPresent(key);
         if (names == null) {
+            boolean isSettled = file.lastModified().plus(SETTLING).isBefore(Instant.now());
             try {
                 names = SHARED.intern(Footers.with(folder, file.location(), file.length(), ForeignParquet::names));
             } catch (TrinoException e) {
@@ -65,7 +71,9 @@ final class FileColumns {
                 }
                 throw e;
             }
-            KNOWN.put(key, names);
+            if (isSettled) {
+                KNOWN.put(key, names);
+            }
         }
         return names;
     }

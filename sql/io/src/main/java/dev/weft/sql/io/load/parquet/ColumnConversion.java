@@ -3,6 +3,7 @@ package dev.weft.sql.io.load.parquet;
 import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.tables.parquet.StoredType;
+import io.airlift.slice.SliceUtf8;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
@@ -55,6 +56,10 @@ public final class ColumnConversion {
 
     private interface Copier {
         void copy(Block values, int position, BlockBuilder out);
+    }
+
+    private interface Check {
+        boolean passes(Block values, int position);
     }
 
     /** @param copier empty if the values need neither a check nor a change */
@@ -125,13 +130,18 @@ public final class ColumnConversion {
         if (nested) {
             return nested(from, to);
         }
-        Copier whole = (values, at, out) -> {
-            if (!isWhole(from, values, at)) {
-                throw new ArithmeticException();
+        Optional<Check> check = switch (to) {
+            case RealType _ when from instanceof DoubleType -> Optional.of((values, at) -> fitsReal(from.getDouble(values, at)));
+            case VarcharType text when from instanceof VarcharType && !text.isUnbounded() ->
+                Optional.of((values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
+            default -> holdsOnlyWholes(to) && !holdsOnlyWholes(from) ? Optional.of((values, at) -> isWhole(from, values, at)) : Optional.empty();
+        };
+        return new Step(from, check.map(test -> (values, at, out) -> {
+            if (!test.passes(values, at)) {
+                throw new IllegalArgumentException();
             }
             copyAsItIs(values, at, out);
-        };
-        return new Step(from, Optional.of(whole).filter(_ -> holdsOnlyWholes(to) && !holdsOnlyWholes(from)));
+        }));
     }
 
     private Step nested(Type from, Type to) {
@@ -192,6 +202,10 @@ public final class ColumnConversion {
 
     private static boolean hasZone(Type type) {
         return type instanceof TimestampWithTimeZoneType || type instanceof TimeWithTimeZoneType;
+    }
+
+    private static boolean fitsReal(double value) {
+        return Float.isFinite((float) value) == Double.isFinite(value);
     }
 
     private static boolean holdsOnlyWholes(Type type) {

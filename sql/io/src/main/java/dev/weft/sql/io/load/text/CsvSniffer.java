@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Decides from the start of a file how to read it as CSV. Nearly any text is valid CSV with one column, so a file is
@@ -21,6 +23,15 @@ public final class CsvSniffer {
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}\\p{M}\\p{N}_.%()/ -]*");
     private static final Pattern OTHER_QUOTING = Pattern.compile("\\s*'.*'\\s*|\\s+\".*\"\\s*");
     private static final Pattern MARKUP = Pattern.compile("\\s*(<[?!a-zA-Z]|\\{\\s*[\"'}]|\\[\\s*[\\[\\]{\"'\\d-])");
+
+    /** The forms of text that name one thing: an address for mail or on the web, a UUID or a hash, and a code such as INV-0042. */
+    private static final List<Predicate<String>> IDENTIFIERS = Stream.of(
+                    "[^@\\s]++@[^@\\s.]++\\.[^@\\s]++",
+                    "[a-z][a-z0-9]*+://\\S++",
+                    "[-\\p{XDigit}]{32,}+",
+                    "\\p{Lu}++[-_]?\\d{3,}+")
+            .map(form -> Pattern.compile(form).asMatchPredicate())
+            .toList();
 
     private final String file;
     private final byte[] start;
@@ -87,7 +98,7 @@ public final class CsvSniffer {
                 throw refusal("the name " + name.strip() + " is not quoted as CSV is, with a double quote right after"
                         + " the delimiter; add --header to keep such quotes as text");
             }
-            if (!name.isBlank() && (TypeGuess.looksLikeValue(Slices.utf8Slice(name)) || recurs(records, column))) {
+            if (!name.isBlank() && (TypeGuess.looksLikeValue(Slices.utf8Slice(name)) || recurs(records, column) || isOneOfIdentifiers(records, column))) {
                 throw refusal("'" + name + "' looks like a value, but the first line must name the columns;"
                         + " add --header if it does, or name them with --columns");
             }
@@ -101,6 +112,16 @@ public final class CsvSniffer {
                 .skip(1)
                 .filter(record -> record.size() == header.size() && (header.size() == 1 || !record.equals(header)))
                 .anyMatch(record -> record.get(column).equals(header.get(column)));
+    }
+
+    /** Whether a name in the first line is an identifier of the same form as a value below it. */
+    private static boolean isOneOfIdentifiers(List<List<String>> records, int column) {
+        List<String> header = records.getFirst();
+        return IDENTIFIERS.stream()
+                .filter(form -> form.test(header.get(column)))
+                .anyMatch(form -> records.stream()
+                        .skip(1)
+                        .anyMatch(record -> record.size() == header.size() && form.test(record.get(column))));
     }
 
     private void checkIsOneColumn() {

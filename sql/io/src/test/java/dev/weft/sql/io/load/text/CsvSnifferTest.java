@@ -9,6 +9,7 @@ import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In these files, a tilde stands for a line break. */
 final class CsvSnifferTest {
@@ -22,6 +23,8 @@ final class CsvSnifferTest {
             unit price~1~2          @ ,
             note~x;y                @ ,
             ,x1~0,2                 @ ,
+            name,FY2025~Ann,high    @ ,
+            code,mail~A100,x        @ ,
             """)
     void findsTheDelimiter(String text, char delimiter) {
         assertThat(sniff(text)).isEqualTo(delimiter);
@@ -48,6 +51,16 @@ final class CsvSnifferTest {
             """)
     void refusesWhatCouldBeReadInAnotherWay(String text, String problem) {
         assertThatThrownBy(() -> sniff(text)).hasMessageContaining(problem);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "Ann,ann@example.com~Bob,bob@example.org",
+        "Ann,https://example.com/a~Bob,s3://lake/b",
+        "12151fd2-7586-11e9-8f9e-2a86e4085a59,Ann~7e57d004-2b97-4e7a-b45f-5387367791cd,Bob",
+        "INV-0042,Ann~INV-0043,Bob"})
+    void refusesAFirstLineWithAnIdentifierLikeThoseBelowIt(String text) {
+        assertThatThrownBy(() -> sniff(text)).hasMessageContaining("looks like a value");
     }
 
     @Test
