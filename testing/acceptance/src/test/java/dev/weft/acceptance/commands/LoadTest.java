@@ -275,20 +275,17 @@ final class LoadTest {
         assertThat(sql.rows("SELECT v[1].amount, v[1].price FROM keeping")).containsExactly(List.of(1.5f, 3.0));
     }
 
-    /** INSERT would make an infinity of the number, and cut the spaces off the text. */
     @Test
-    void parquetThatIsTooLargeForItsColumnIsRefused() {
-        Path file = dir.resolve("large.parquet");
+    void parquetLosesNoSpacesToAShortColumn() {
+        Path file = dir.resolve("spaced.parquet");
         LocalCluster.shared()
-                .weft("unload", "--query=SELECT ARRAY[1e300] v, ARRAY[infinity(), 0.1e0] w, 'æø  ' t", file.toString())
+                .weft("unload", "--query=SELECT ARRAY[U&'\\00e6\\00f8  '] t", file.toString())
                 .orThrow();
-        sql.execute("CREATE TABLE overflowing (v array(real), w array(real), t varchar)");
-        assertThat(load("overflowing", file).messages()).contains("v holds a value that is not a valid array(real)");
-        sql.execute("CREATE TABLE clipping (v array(double), w array(real), t varchar(3))");
-        assertThat(load("clipping", file).messages()).contains("t holds a value that is not a valid varchar(3)");
-        sql.execute("CREATE TABLE roomy (v array(double), w array(real), t varchar(4))");
+        sql.execute("CREATE TABLE clipping (t array(varchar(3)))");
+        assertThat(load("clipping", file).messages()).contains("t holds a value that is not a valid array(varchar(3))");
+        sql.execute("CREATE TABLE roomy (t array(varchar(4)))");
         load("roomy", file).orThrow();
-        assertThat(sql.rows("SELECT w[1], w[2], t FROM roomy")).containsExactly(List.of(Float.POSITIVE_INFINITY, 0.1f, "æø  "));
+        assertThat(sql.column("SELECT t[1] FROM roomy")).containsExactly("æø  ");
     }
 
     @Test

@@ -130,14 +130,18 @@ public final class ColumnConversion {
         if (nested) {
             return nested(from, to);
         }
-        Optional<Check> check = switch (to) {
-            case RealType _ when from instanceof DoubleType -> Optional.of((values, at) -> fitsReal(from.getDouble(values, at)));
-            case VarcharType text when from instanceof VarcharType && !text.isUnbounded() ->
-                Optional.of((values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
-            default -> holdsOnlyWholes(to) && !holdsOnlyWholes(from) ? Optional.of((values, at) -> isWhole(from, values, at)) : Optional.empty();
-        };
-        return new Step(from, check.map(test -> (values, at, out) -> {
-            if (!test.passes(values, at)) {
+        if (from instanceof VarcharType && to instanceof VarcharType text && !text.isUnbounded()) {
+            // INSERT would cut off spaces.
+            return checking(from, (values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
+        }
+        return holdsOnlyWholes(to) && !holdsOnlyWholes(from)
+                ? checking(from, (values, at) -> isWhole(from, values, at))
+                : new Step(from, Optional.empty());
+    }
+
+    private static Step checking(Type type, Check check) {
+        return new Step(type, Optional.of((values, at, out) -> {
+            if (!check.passes(values, at)) {
                 throw new IllegalArgumentException();
             }
             copyAsItIs(values, at, out);
@@ -202,10 +206,6 @@ public final class ColumnConversion {
 
     private static boolean hasZone(Type type) {
         return type instanceof TimestampWithTimeZoneType || type instanceof TimeWithTimeZoneType;
-    }
-
-    private static boolean fitsReal(double value) {
-        return Float.isFinite((float) value) == Double.isFinite(value);
     }
 
     private static boolean holdsOnlyWholes(Type type) {
