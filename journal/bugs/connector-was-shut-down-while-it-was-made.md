@@ -13,3 +13,5 @@
 **Fix.** `AttachedConnectors` counts those who are opening a connector, and keeps it until five seconds after the last has finished. The engine notes the connector in the statement's transaction with its next step. By reading, a pause of over five seconds just there can still fail that one statement.
 
 **Cost.** None.
+
+**Second look.** By reading, it holds. A slow old version can now make the newer one look superseded, but that is shut down only when unused, and is made again on demand.

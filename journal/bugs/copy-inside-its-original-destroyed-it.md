@@ -10,6 +10,8 @@
 
 **Cause.** A table counted as an original if its current version lay anywhere below its location.
 
-**Fix.** The version must lie where Iceberg writes versions: below `metadata`, or below the table's `write.metadata.path`.
+**Fix.** The version must lie where Iceberg writes versions: in `metadata`, or in the table's `write.metadata.path`.
 
 **Cost.** A table that was registered from a version elsewhere in its folder can be read but not changed, and leaves its files when it is dropped.
+
+**Second look.** A copy in a subfolder of the original's `metadata` still destroyed it, as a second case of the test showed. The version must now lie in that folder itself.

@@ -13,3 +13,5 @@
 **Fix.** The marker goes as soon as the manifest has. A death in the few requests before that still leaves it, as the cost of that fix says: a dead gateway cannot be told from a paused one that will yet delete the manifest.
 
 **Cost.** None.
+
+**Second look.** By reading, the files that are deleted after the marker has gone are no other table's. The marker that an earlier death leaves [no longer blocks the name](dead-drop-left-a-marker-to-delete-by-hand.md).

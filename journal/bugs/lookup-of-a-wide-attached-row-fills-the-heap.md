@@ -14,4 +14,4 @@
 
 **Cost.** A chunk that could take over a sixteenth of the heap, or less if many columns are read, is read twice, even in a row group that the filter would skip. A large dictionary of texts is read twice too. A file with one very wide row is read in small batches throughout. We did not time any of that.
 
-**Second look.** An Iceberg table that is read in small batches gave the right rows after a `DELETE`. But the inspection [refused an honest file](long-list-beside-a-long-text-was-refused.md), which is mended, and [ORC is still open](lookup-of-a-wide-row-of-orc-fails.md). By reading, a page that is too large also fails a statement whose filter would skip its row group, or which reads only another field of the same row.
+**Second look.** An Iceberg table that is read in small batches gave the right rows after a `DELETE`. But the inspection [refused an honest file](long-list-beside-a-long-text-was-refused.md), which is mended, and [ORC is still open](lookup-of-a-wide-row-of-orc-fails.md). A page that is too large also [failed statements that would not read it](unread-page-of-an-attached-file-failed-a-query.md), which is mended.

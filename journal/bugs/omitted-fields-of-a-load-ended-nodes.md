@@ -13,3 +13,5 @@
 **Fix.** The parsers of one record count the fields that it leaves out, at any depth and in all its columns together. Beyond a million the record is a bad row. Maps of 750,000 plain values loaded on the same nodes without harm.
 
 **Cost.** That limit. An unload does not check it, and can pass it only with a million fields in the NULL rows of one record. Parquet has no such limit.
+
+**Second look.** By reading, a field that is left out, one that is `null` and a row inside either are all counted, and an array or a map that is left out takes no more than one field.

@@ -13,3 +13,5 @@
 **Fix.** The new file gets the old one's group first. If the user may not give it that, and the group's rights differ from everyone's, the file is for its owner alone; that case was not run.
 
 **Cost.** None.
+
+**Second look.** By reading, the group and the permissions hold. An access control list of the old file is not copied, since Java cannot read one, and its mask then becomes the rights of the file's group. That was not run.

@@ -13,3 +13,5 @@
 **Fix.** A withdrawal has the marker too, and looks at the manifest only once that is there.
 
 **Cost.** A gateway that dies in a withdrawal leaves the marker in a folder that [must be deleted by hand anyway](unconfirmed-table-outlives-its-gateway.md).
+
+**Second look.** By reading, it holds. The next table is [no longer refused](dead-drop-left-a-marker-to-delete-by-hand.md), and the test now sees it outlive the withdrawal.

@@ -13,3 +13,5 @@
 **Fix.** A first line that consists of the table's column names, between commas or the given delimiter, is the header. [A new table](csv-cannot-show-that-it-has-a-header.md) has no names to go by.
 
 **Cost.** A load reaches a gateway before it looks into its files.
+
+**Second look.** By reading, no row is lost: a first line is taken only if each of its fields names a column, and a name that comes twice is refused.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a table cannot be searched for orphans, and its drop leaves what failed writes left.
 
-**Second look.** By reading, the named case holds. The reverse cannot be seen from the folder: a drop [still takes](drop-takes-the-data-of-a-lodger-for-leftovers.md) another table's data files in its own `data` for leftovers, if that table keeps its versions elsewhere.
+**Second look.** By reading, the named case holds. The reverse cannot be seen from the folder: a drop [took](drop-takes-the-data-of-a-lodger-for-leftovers.md) another table's data files in its own `data` for leftovers, if that table kept its versions elsewhere. That is mended too.

@@ -13,3 +13,5 @@
 **Fix.** A load keeps a value that has a key twice with all its members in their order. Parquet takes `json` of any size again, since it holds that as text.
 
 **Cost.** Such a value is not equal to what `json_parse` makes of the same text, which drops a member. One of over a million elements loads only into a column of text.
+
+**Second look.** By reading, the second parser keeps the limits of the first, and refuses a value that is cut short or followed by another.

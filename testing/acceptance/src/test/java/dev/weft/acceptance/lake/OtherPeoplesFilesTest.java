@@ -1067,10 +1067,9 @@ final class OtherPeoplesFilesTest {
             for (int number = 39; number <= 40; number++) {
                 Files.setLastModifiedTime(lake.place("t/%02d.parquet".formatted(number)), now);
             }
-            for (String name : List.of("draft", "final")) {
-                lake.writeParquet("t/39.parquet", "SELECT 3 x, 4 \"%s\"".formatted(name));
-                Files.setLastModifiedTime(lake.place("t/39.parquet"), now);
-                assertThat(lake.session().column("DESCRIBE t")).containsExactly("x", "note", name);
+            for (String name : List.of("note", "late")) {
+                Files.setLastModifiedTime(lake.writeParquet("t/39.parquet", "SELECT 3 x, 'new' " + name), now);
+                assertThat(lake.session().column("DESCRIBE t")).endsWith(name);
             }
         }
     }

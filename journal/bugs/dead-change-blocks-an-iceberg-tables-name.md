@@ -1,0 +1,16 @@
+# A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped
+
+- **Area:** files
+- **Class:** PROMISE
+- **State:** open
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.norDoesWhatOneLeftInAnIcebergTable`
+- **Known issue:** If a gateway dies while it changes or drops an Iceberg table in an attached folder, a new table of that name is refused after the drop. Delete the empty file that the error names.
+
+**How it showed.** The test puts the marker that such a gateway leaves into the table's folder. The table can be dropped, but not made again.
+
+**Cause.** A dead gateway cannot be told from a paused one, which may yet write or delete a version. The next table's versions have the same names.
+
+**Fix.** None. [A spare manifest](dead-drop-left-a-marker-to-delete-by-hand.md) does not carry over, since other programs find an Iceberg table by the names of its versions, and a late commit adds a version where a late drop only takes one away.
+
+**Cost.** None.

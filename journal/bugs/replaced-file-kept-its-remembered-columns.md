@@ -1,0 +1,15 @@
+# A file of an attached folder that was replaced within a second could keep its old columns in a gateway's memory
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aColumnThatOnlyOneOfManyFilesHasIsSeen`
+
+**How it showed.** By reading, and then in the test. A file was replaced by one of the same length and time, with a column that no other file has. The table lacked that column.
+
+**Cause.** `FileColumns` knows a file by its address, length and time, and S3 keeps times only to the second.
+
+**Fix.** The names of a file are remembered only once it is ten seconds old. A program that gives two files of one length the same old time on purpose still goes unnoticed.
+
+**Cost.** The footer of a newer file is read by each statement.
