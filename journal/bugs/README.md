@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 374, 349 are fixed and 25 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 379, 354 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -239,7 +239,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
 | LOSS | [Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | fixed |
-| LOSS | [Through a catalog service, a drop deletes the data of another table in the same folder, if that one keeps its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | **open** |
+| LOSS | [A drop or a search for orphans deleted the data of another Iceberg table in the same folder, if that one kept its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | fixed |
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
 | LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
 | LOSS | [Through a catalog service, expire_snapshots deleted files outside the table's folder](expired-snapshots-took-other-tables-files.md) |  | fixed |
@@ -273,14 +273,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A load replaced a file's NULLs by its folder's value, and converted that value without a field's checks](load-changed-the-values-that-folders-name.md) | E23 | fixed |
 | WRONG | [A load rounded or converted values inside maps and rows that it refuses in a plain column](load-changed-values-in-maps-and-rows.md) | E15 | fixed |
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
+| WRONG | [A load of Parquet cut the trailing spaces off a text that was too long for its column](parquet-load-cut-off-spaces.md) |  | fixed |
 | WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |
 | WRONG | [A reader got no rows and no error while a folder of Parquet was dropped and written again](reader-saw-an-empty-folder-table.md) | E10 | fixed |
+| WRONG | [A file of an attached folder that was replaced within a second could keep its old columns in a gateway's memory](replaced-file-kept-its-remembered-columns.md) |  | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
+| PROMISE | [A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped](dead-change-blocks-an-iceberg-tables-name.md) |  | **open** |
 | PROMISE | [A gateway that dies while it creates an Iceberg table leaves a folder that must be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | **open** |
 | PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
+| PROMISE | [After a gateway died in dropping a folder of Parquet, no table of that name could be made until a file was deleted by hand](dead-drop-left-a-marker-to-delete-by-hand.md) |  | fixed |
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
@@ -419,5 +423,6 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
 | PROMISE | [`OPTIMIZE` refused a table that held a row which would be refused as a new one](table-with-a-huge-row-could-not-be-optimized.md) |  | fixed |
+| PROMISE | [A page or a row of an attached file that was too large for the node failed queries that would not have read it](unread-page-of-an-attached-file-failed-a-query.md) |  | fixed |
 | PROMISE | [A node that could not start a thread ended saying that its heap was full](want-of-threads-was-blamed-on-the-heap.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |

@@ -59,7 +59,8 @@ final class WideForeignRowsTest {
         String rows = """
                 SELECT id, {'n': -id, 'words': list_transform(range(IF(id = 3000, 50000, 2)), k -> repeat('u', IF(id = 3000, 5000, 1)))} r
                 FROM range(6144) t(id)""";
-        String options = ", ROW_GROUP_SIZE 2048, FIELD_IDS {id: 1, r: {__duckdb_field_id: 2, n: 3, words: {__duckdb_field_id: 4, element: 5}}}";
+        String options =
+                ", ROW_GROUP_SIZE 2048, FIELD_IDS {id: 1, r: {__duckdb_field_id: 2, n: 3, words: {__duckdb_field_id: 4, element: 5}}}";
         if (catalog.equals("folders")) {
             write("partly", rows, options);
         } else {
@@ -69,9 +70,11 @@ final class WideForeignRowsTest {
 
         assertThat(sql.longValue("SELECT sum(cardinality(r.words)) FROM %s WHERE id IN (5, 6000)".formatted(table)))
                 .isEqualTo(4);
-        assertThat(sql.longValue("SELECT r.n FROM %s WHERE id = 3000".formatted(table))).isEqualTo(-3000);
+        assertThat(sql.longValue("SELECT r.n FROM %s WHERE id = 3000".formatted(table)))
+                .isEqualTo(-3000);
         for (String filter : List.of("id = 3000", "id IN (5, 2999)", "id % 2 = 1")) {
-            assertThatThrownBy(() -> sql.rows("SELECT max(cardinality(r.words)) FROM %s WHERE %s".formatted(table, filter)))
+            assertThatThrownBy(() ->
+                            sql.rows("SELECT max(cardinality(r.words)) FROM %s WHERE %s".formatted(table, filter)))
                     .hasMessageContaining("its rows may be too large");
         }
     }

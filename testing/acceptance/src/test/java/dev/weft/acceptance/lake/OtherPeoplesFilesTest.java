@@ -81,6 +81,7 @@ final class OtherPeoplesFilesTest {
             "CALL #.system.register_partition('main', 'orders', ARRAY['x'], ARRAY['1'], '$/daily')",
             "CALL #.system.unregister_partition('main', 'orders', ARRAY['x'], ARRAY['1'])",
             "CALL #.system.sync_partition_metadata('main', 'orders', 'FULL')",
+            "CALL #.system.flush_metadata_cache()",
             "CALL #.system.drop_stats('main', 'orders')");
 
     /** Every change to a table {@code t} that Iceberg offers, in an order in which each is valid. */
@@ -514,7 +515,7 @@ final class OtherPeoplesFilesTest {
     @Test
     @KnownBug(value = "dead-change-blocks-an-iceberg-tables-name", failsWith = "is still being changed")
     void norDoesWhatOneLeftInAnIcebergTable() throws IOException {
-        try (var lake = Warehouse.attach("bereft", "iceberg", "disk")) {
+        try (var lake = Warehouse.attach("marked", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t (x integer)");
             lake.write("t/metadata/.changing-drop-" + UUID.randomUUID(), "");
             lake.execute("DROP TABLE t");
@@ -831,7 +832,8 @@ final class OtherPeoplesFilesTest {
                 lake.execute("DROP TABLE t");
             }
             assertThat(own).doesNotExist();
-            assertThat(lake.session().column("TABLE lodger_%s.main.t".formatted(way))).containsExactly(2);
+            assertThat(lake.session().column("TABLE lodger_%s.main.t".formatted(way)))
+                    .containsExactly(2);
         }
     }
 
@@ -1062,7 +1064,8 @@ final class OtherPeoplesFilesTest {
             assertThat(lake.session().longValue("SELECT count(*) FROM t WHERE note IS NULL"))
                     .isEqualTo(40);
 
-            // On S3, a file that is written twice in one second has the same time. This one lies ahead, so that the second never ends.
+            // On S3, a file that is written twice in one second has the same time. This one lies ahead, so that the
+            // second never ends.
             var now = FileTime.from(Instant.now().plus(Duration.ofDays(1)));
             for (int number = 39; number <= 40; number++) {
                 Files.setLastModifiedTime(lake.place("t/%02d.parquet".formatted(number)), now);

@@ -230,7 +230,14 @@ public final class IcebergFactory implements ConnectorFactory {
                 return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
             ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(base.createPageSource(
-                    transaction, BatchLimit.of(1, session), rowGroupAt(start, file), table, credentials, columns, filter, memory));
+                    transaction,
+                    BatchLimit.of(1, session),
+                    rowGroupAt(start, file),
+                    table,
+                    credentials,
+                    columns,
+                    filter,
+                    memory));
             ConnectorSession limited =
                     BatchLimit.of(checkFile(files.apply(session, credentials), file, columns, reader), session);
             ConnectorPageSource source =
@@ -250,7 +257,8 @@ public final class IcebergFactory implements ConnectorFactory {
         }
 
         /** Returns how many rows a batch may have. */
-        private static int checkFile(TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
+        private static int checkFile(
+                TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
             if (columns.isEmpty()
                     || part.fileFormat() != IcebergFileFormat.PARQUET
                     || part.parquetFileDecryptionData().isPresent()) {
@@ -258,7 +266,9 @@ public final class IcebergFactory implements ConnectorFactory {
             }
             var fields = ReadFields.byNumber(columns.stream()
                     .map(IcebergColumnHandle.class::cast)
-                    .map(column -> Stream.concat(Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream()).toList())
+                    .map(column -> Stream.concat(
+                                    Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream())
+                            .toList())
                     .toList());
             return Footers.with(
                     files,
@@ -268,9 +278,22 @@ public final class IcebergFactory implements ConnectorFactory {
         }
 
         private static IcebergSplit rowGroupAt(long start, IcebergSplit part) {
-            return new IcebergSplit(part.path(), start, 1, part.fileSize(), part.fileRecordCount(), part.fileFormat(), part.specId(),
-                    part.partitionValues(), part.deletes(), part.splitWeight(), part.fileStatisticsDomain(), part.affinityKey(),
-                    part.dataSequenceNumber(), part.fileFirstRowId(), part.parquetFileDecryptionData());
+            return new IcebergSplit(
+                    part.path(),
+                    start,
+                    1,
+                    part.fileSize(),
+                    part.fileRecordCount(),
+                    part.fileFormat(),
+                    part.specId(),
+                    part.partitionValues(),
+                    part.deletes(),
+                    part.splitWeight(),
+                    part.fileStatisticsDomain(),
+                    part.affinityKey(),
+                    part.dataSequenceNumber(),
+                    part.fileFirstRowId(),
+                    part.parquetFileDecryptionData());
         }
     }
 }

@@ -185,7 +185,8 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         String usual = Location.of(table.location()).appendPath("metadata").toString();
         return table.metadataFileLocation() != null
                 && Stream.of(usual, table.property(TableFolder.METADATA_PATH, usual))
-                        .noneMatch(folder -> ServedFolder.holdsDirectly(Location.of(folder), Location.of(table.metadataFileLocation())));
+                        .noneMatch(folder -> ServedFolder.holdsDirectly(
+                                Location.of(folder), Location.of(table.metadataFileLocation())));
     }
 
     /**

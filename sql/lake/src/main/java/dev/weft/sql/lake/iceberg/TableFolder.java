@@ -275,7 +275,8 @@ record TableFolder(LakeFolder catalog, Location location) {
     /** The files that are surely a table's own, if no other keeps its versions in the same folder. */
     static List<Location> namedOrAboutVersions(Map<String, FileEntry> all, Set<String> named) {
         return all.keySet().stream()
-                .filter(path -> named.contains(path) || ABOUT_VERSIONS.matcher(path).matches())
+                .filter(path ->
+                        named.contains(path) || ABOUT_VERSIONS.matcher(path).matches())
                 .map(path -> all.get(path).location())
                 .toList();
     }

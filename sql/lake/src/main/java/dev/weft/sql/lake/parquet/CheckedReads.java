@@ -51,7 +51,14 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         List<HiveColumnHandle> read =
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
         ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(hive.createPageSource(
-                transaction, BatchLimit.of(1, session), rowGroupAt(start, part), table, credentials, columns, filter, memory));
+                transaction,
+                BatchLimit.of(1, session),
+                rowGroupAt(start, part),
+                table,
+                credentials,
+                columns,
+                filter,
+                memory));
         ConnectorSession limited = BatchLimit.of(checkFile(part, (HiveTableHandle) table, read, reader), session);
         return CheckedValues.of(
                 part.getPath(),
@@ -62,7 +69,8 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
     }
 
     /** Returns how many rows a batch may have. */
-    private int checkFile(HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read, ForeignParquet.Skipping reader) {
+    private int checkFile(
+            HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read, ForeignParquet.Skipping reader) {
         Map<String, HiveType> types = table.getDataColumns().stream()
                 .collect(Collectors.toMap(HiveColumnHandle::getName, HiveColumnHandle::getHiveType));
         var fields = ReadFields.byName(read.stream().map(CheckedReads::pathOf).toList());
@@ -82,14 +90,29 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
     private static List<String> pathOf(HiveColumnHandle column) {
         return Stream.concat(
                         Stream.of(column.getBaseColumnName()),
-                        column.getHiveColumnProjectionInfo().stream().flatMap(field -> field.getDereferenceNames().stream()))
+                        column.getHiveColumnProjectionInfo().stream()
+                                .flatMap(field -> field.getDereferenceNames().stream()))
                 .map(name -> name.toLowerCase(Locale.ROOT))
                 .toList();
     }
 
     private static HiveSplit rowGroupAt(long start, HiveSplit part) {
-        return new HiveSplit(part.getPartitionName(), part.getPath(), start, 1, part.getEstimatedFileSize(), part.getFileModifiedTime(),
-                part.getSchema(), part.getPartitionKeys(), part.getReadBucketNumber(), part.getTableBucketNumber(), part.isForceLocalScheduling(),
-                part.getHiveColumnCoercions(), part.getBucketConversion(), part.getBucketValidation(), part.getAcidInfo(), part.getSplitWeight());
+        return new HiveSplit(
+                part.getPartitionName(),
+                part.getPath(),
+                start,
+                1,
+                part.getEstimatedFileSize(),
+                part.getFileModifiedTime(),
+                part.getSchema(),
+                part.getPartitionKeys(),
+                part.getReadBucketNumber(),
+                part.getTableBucketNumber(),
+                part.isForceLocalScheduling(),
+                part.getHiveColumnCoercions(),
+                part.getBucketConversion(),
+                part.getBucketValidation(),
+                part.getAcidInfo(),
+                part.getSplitWeight());
     }
 }

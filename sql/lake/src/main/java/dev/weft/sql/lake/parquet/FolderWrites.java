@@ -63,7 +63,10 @@ final class FolderWrites implements ConnectorMetadata {
      * @param markers those of {@link UnfinishedWrites}
      */
     private record Contents(
-            Optional<TableFiles.Manifest> manifest, List<Location> files, List<Location> leftovers, Set<Location> markers) {}
+            Optional<TableFiles.Manifest> manifest,
+            List<Location> files,
+            List<Location> leftovers,
+            Set<Location> markers) {}
 
     FolderWrites(LakeFolder folder) {
         this.folder = folder;
@@ -177,7 +180,8 @@ final class FolderWrites implements ConnectorMetadata {
         var manifest = new TableFiles.Manifest(files);
         try {
             if (!earlierDrops.isEmpty()) {
-                folder.reach(() -> folder.publish(TableFiles.spareManifest(table, target.write()), Json.toBytes(manifest)));
+                folder.reach(
+                        () -> folder.publish(TableFiles.spareManifest(table, target.write()), Json.toBytes(manifest)));
             }
             boolean isBeingDropped = !earlierDrops.containsAll(new ChangeMarkers(folder, table).present());
             boolean isWhole = pathsIn(table).containsAll(files);
@@ -220,7 +224,8 @@ final class FolderWrites implements ConnectorMetadata {
     }
 
     private boolean isPublished(Location table, List<String> files) {
-        return TableFiles.read(folder, table.appendPath(TableFiles.MANIFEST)).equals(Optional.of(new TableFiles.Manifest(files)));
+        return TableFiles.read(folder, table.appendPath(TableFiles.MANIFEST))
+                .equals(Optional.of(new TableFiles.Manifest(files)));
     }
 
     private Set<String> pathsIn(Location table) {
@@ -254,7 +259,8 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
-        // The folder is listed before the marker is made. So a refusal leaves it untouched, and a write that has seen the marker is spared.
+        // The folder is listed before the marker is made. So a refusal leaves it untouched, and a write that has seen
+        // the marker is spared.
         Contents dropped = contentsOf(table);
         if (!new ChangeMarkers(folder, table).duringDrop(() -> unpublish(table, dropped))) {
             return;

@@ -132,7 +132,9 @@ public final class ColumnConversion {
         }
         if (from instanceof VarcharType && to instanceof VarcharType text && !text.isUnbounded()) {
             // INSERT would cut off spaces.
-            return checking(from, (values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
+            return checking(
+                    from,
+                    (values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
         }
         return holdsOnlyWholes(to) && !holdsOnlyWholes(from)
                 ? checking(from, (values, at) -> isWhole(from, values, at))

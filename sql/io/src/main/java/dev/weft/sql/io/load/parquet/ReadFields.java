@@ -34,7 +34,8 @@ public final class ReadFields<K> {
 
     /** Iceberg knows fields by their numbers. One without a number may have been renamed, so it counts as read in any case. */
     public static ReadFields<Integer> byNumber(List<List<Integer>> paths) {
-        return new ReadFields<>(paths, field -> Optional.ofNullable(field.getId()).map(Type.ID::intValue));
+        return new ReadFields<>(
+                paths, field -> Optional.ofNullable(field.getId()).map(Type.ID::intValue));
     }
 
     /** A test of whether the chunk with a path is read from a file of this schema. */

@@ -98,7 +98,10 @@ public final class CsvSniffer {
                 throw refusal("the name " + name.strip() + " is not quoted as CSV is, with a double quote right after"
                         + " the delimiter; add --header to keep such quotes as text");
             }
-            if (!name.isBlank() && (TypeGuess.looksLikeValue(Slices.utf8Slice(name)) || recurs(records, column) || isOneOfIdentifiers(records, column))) {
+            if (!name.isBlank()
+                    && (TypeGuess.looksLikeValue(Slices.utf8Slice(name))
+                            || recurs(records, column)
+                            || isOneOfIdentifiers(records, column))) {
                 throw refusal("'" + name + "' looks like a value, but the first line must name the columns;"
                         + " add --header if it does, or name them with --columns");
             }

@@ -54,11 +54,13 @@ final class CsvSnifferTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "Ann,ann@example.com~Bob,bob@example.org",
-        "Ann,https://example.com/a~Bob,s3://lake/b",
-        "12151fd2-7586-11e9-8f9e-2a86e4085a59,Ann~7e57d004-2b97-4e7a-b45f-5387367791cd,Bob",
-        "INV-0042,Ann~INV-0043,Bob"})
+    @ValueSource(
+            strings = {
+                "Ann,ann@example.com~Bob,bob@example.org",
+                "Ann,https://example.com/a~Bob,s3://lake/b",
+                "12151fd2-7586-11e9-8f9e-2a86e4085a59,Ann~7e57d004-2b97-4e7a-b45f-5387367791cd,Bob",
+                "INV-0042,Ann~INV-0043,Bob"
+            })
     void refusesAFirstLineWithAnIdentifierLikeThoseBelowIt(String text) {
         assertThatThrownBy(() -> sniff(text)).hasMessageContaining("looks like a value");
     }
