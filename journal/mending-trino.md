@@ -17,7 +17,7 @@ Only the comparisons with subqueries and the ranges of windows needed optimizers
 ## The comparison with DuckDB
 
 `DifferentialTest` draws tables of a few rows, and queries and writes over them, from a seed. Three seeds run in the suite. By hand, about 33,000 statements with other seeds were compared, on builds that had more and more of the cures.
-The aim had been 200,000, but a busy machine managed only 10 to 25 a second. About 6 in 100 drawn statements are not compared, because Trino refuses their correlation or DuckDB refuses them.
+The aim was 200,000, and a busy machine managed only 10 to 25 a second at first. About 6 in 100 drawn statements are not compared, because Trino refuses their correlation or DuckDB refuses them.
 
 They showed eight differences, from four faults of Trino's, which are all mended:
 [a simple `CASE` above a scan](bugs/simple-case-failed-above-a-scan.md), [a simple `CASE` of NULL](bugs/simple-case-took-null-for-zero.md),
@@ -34,8 +34,13 @@ These runs followed, each on one node. Planning takes most of the time, and five
 | 2100000 | 43 | 4,056 | Wider | [A dropped equality](bugs/equality-was-dropped-when-its-sides-became-the-same.md) |
 | 2200000 | 529 | 49,621 | Wider | None |
 | 2300000 | 1,005 | 94,200 | With those frames too, on a build with the cures that those runs had led to | Three, none of them Weft's fault |
+| 2400000 | 40 | 3,770 | The same | None |
+| 2500000 | 80 | 7,483 | The same, with most cures of [the second search](#a-second-search) | None |
+| 2600000 | 125 | 11,751 | The same, with all of them | One, not Weft's fault |
 
-With the seeds 2300179 and 2300275, DuckDB gives NULL for a constant beside an unused aggregate in a `LEFT JOIN LATERAL` that finds no rows. An aggregation without keys always has one row, so Weft's answer is right.
+With the first 33,000, that makes about 212,000 statements.
+
+With the seeds 2300179, 2300275 and 2600120, DuckDB gives NULL for a constant beside an unused aggregate in a `LEFT JOIN LATERAL` that finds no rows. An aggregation without keys always has one row, so Weft's answer is right.
 With 2300988 the values are the same, but DuckDB gives a column of bigints as text.
 
 Random statements now find little, and aimed ones found more: reading the rules around each fault, and trying the ends of each type, found several more faults that no seed had met. The generator has no times of day and no zones, and cannot tell equal values apart, so look there first.
