@@ -192,6 +192,25 @@ final class SamplingTest {
                 .isGreaterThan(10_000);
     }
 
+    /** The batch is drawn again after the changes, as it is when a job goes back to its last commit. */
+    @Test
+    void aRunKeepsTheRowsThatAreDeletedOrUpdatedAfterItsStart() {
+        sql.execute("CREATE TABLE changing WITH (keep_versions = 1) AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
+        create("unchanged", "SELECT * FROM changing");
+        create("changed", "SELECT * FROM changing");
+        sql.execute("TRAIN MODEL unchanged TO VERSION 20");
+        String batch = "SELECT id FROM TABLE(training_batch('%s', 20)) ORDER BY position";
+        List<Object> expected = sql.column(batch.formatted("unchanged"));
+
+        sql.execute("TRAIN MODEL changed TO VERSION 20 WITH (wait = false)");
+        sql.execute("DELETE FROM changing WHERE id % 3 = 0");
+        sql.execute("UPDATE changing SET id = -id, label = 1 - label");
+        sql.execute("TRAIN MODEL changed TO VERSION 20");
+
+        assertThat(fingerprint("changed")).isEqualTo(fingerprint("unchanged"));
+        assertThat(sql.column(batch.formatted("changed"))).isEqualTo(expected);
+    }
+
     @Test
     void timeStandsStillForARun() {
         create(

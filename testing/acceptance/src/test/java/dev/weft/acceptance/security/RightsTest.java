@@ -2,6 +2,7 @@ package dev.weft.acceptance.security;
 
 import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
 import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,12 +11,14 @@ import com.google.common.collect.ObjectArrays;
 import dev.weft.harness.Await;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,11 @@ final class RightsTest {
                 "GRANT SELECT ON MODEL of_narrowed TO analyst");
         cluster.weft("admin", cluster.adminPassword, "backup", folder.toString())
                 .orThrow();
+        try (var records = new GZIPInputStream(Files.newInputStream(folder.resolve("backup.json.gz")))) {
+            assertThat(new String(records.readAllBytes(), UTF_8))
+                    .contains("account/analyst")
+                    .doesNotContain(passwordOf("analyst"), cluster.adminPassword);
+        }
 
         try (var trial = new GuardedCluster()) {
             trial.launch(1, 1);
