@@ -9,23 +9,23 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 |--:|---|---|---|
 | 1 | A lost stretch of a model's history is never computed again | Limit | It takes three lost disks, and reading it is an error. It is [no longer given up while they are only mislaid](bugs/history-was-given-up-while-disks-were-mislaid.md) |
 | 2 | A lone gateway did not start after a torn write | Fixed | [The torn entry](bugs/torn-entry-stopped-the-only-gateway.md), [the cut log](bugs/only-log-was-cut-silently.md) |
-| 3 | Old disks under most gateways, or a resumed snapshot of one, lose changes unnoticed | Fixed, with a limit | [Workers now notice](bugs/old-disks-under-most-gateways-go-unnoticed.md). What no running node or disk has seen cannot be known |
-| 4 | A recovery named freed files, and two could share a lineage | Fixed | [The files](bugs/recover-found-its-files-collected.md), [the lineage](bugs/two-recoveries-could-share-a-lineage.md) |
+| 3 | Old disks under most gateways, or a resumed snapshot of one, lose changes unnoticed | Fixed, and open | [Workers now notice old disks](bugs/old-disks-under-most-gateways-go-unnoticed.md), unless none has seen more. [A resumed snapshot](bugs/gateway-resumed-from-memory-forgets-commits.md) is open |
+| 4 | A recovery named freed files, and two could share a lineage | Fixed, and open | [The files](bugs/recover-found-its-files-collected.md) and [the lineage](bugs/two-recoveries-could-share-a-lineage.md) are mended. [A recovery from an old disk](bugs/recovery-from-an-old-disk-names-deleted-files.md) is open |
 | 5 | A node without its identity deleted its copies | Fixed | [Details](bugs/copies-without-an-identity-were-deleted.md) |
 | 6 | Unnoticed rot and the partner's lost disk together lose files | Limit | Two copies are promised to survive one loss at a time |
-| 7 | Imported, restored and cloned versions cannot be computed again, and a third copy may wait | Limit | They have the copies that any version has, and nothing to be computed from. A third copy must not fill a disk |
+| 7 | Imported, restored and cloned versions cannot be computed again, and a third copy may wait | Fixed, with limits | [Restarts no longer put off a third copy](bugs/restarts-put-off-the-third-copy.md), but it must not fill a disk. Such versions have the copies that any has, and nothing to be computed from |
 | 8 | A backup leaves out jobs, the audit log, and a lost version without a tag | Limit | The first two describe the cluster. A lost version stays in a backup that has it, [now also after its third copy](bugs/backup-deleted-a-version-that-had-got-its-third-copy.md) |
 | 9 | The audit log drops events beyond its rates, and shortens long statements | Limit | It is promised within its bounds, and counts what it drops. [Exports and grants can no longer hide](bugs/audit-log-missed-exports-and-grants.md) |
 | 10 | An import took its commit time too early | Fixed | In 7b0e027. Its only test is still the rule `NO_MINORITY_COMMIT`, with `--imports` |
 | 11 | `IN` missed equal values, and matched NaN | Fixed | [Details](bugs/equal-values-in-lists.md) |
 | 12 | Promise 3 had a gap for values that are equal but not alike | Fixed | In 990c26d5, with `EqualValuesTest`. Only the document had not followed |
-| 13 | An attached folder hid a rare column, and may show a version whose commit failed | Fixed, with a limit | [The column](bugs/column-of-few-files-was-not-seen.md). Only a table's catalog service knows which version was committed, so the guide says to attach that |
+| 13 | An attached folder hid a rare column, and may show a version whose commit failed | Fixed, and open | [The column](bugs/column-of-few-files-was-not-seen.md) is seen. [The version](bugs/folder-shows-a-version-that-its-service-never-committed.md) is open |
 | 14 | `weft load` takes a first row of texts for a header | Open | [Details](bugs/csv-cannot-show-that-it-has-a-header.md) |
 | 15 | In tens of terabytes, one row's copies can fill whole batches | Limit | Each pass still holds every row once. The count of groups must fit in memory |
 | 16 | Text keys share a vector if their hashes of 64 bits collide | Limit | Only numbers are promised never to |
 | 17 | A schedule was left out when the clocks went forward | Fixed | [Details](bugs/schedule-ran-twice-when-the-clocks-went-back.md) |
 | 18 | Many small declines all pass the check for publishing | Limit | A result is promised to be compared with the published one only |
-| 19 | Another JDK could miscompile a kernel unnoticed | Not tried | `SameBitsTest` guards the JDK on which the suite runs, and no other |
+| 19 | Another JDK could miscompile a kernel unnoticed | Fixed | [The launcher takes only Java 25](bugs/launcher-took-an-untested-java.md), whose bits `SameBitsTest` pins |
 | 20 | A node could go on after a full heap | Fixed | [A half-done change](bugs/node-went-on-with-a-half-done-change.md), [an unnoticed full heap](bugs/heap-that-was-full-below-its-limit-went-unnoticed.md) |
 | 21 | The long night failed on memory and on disks | Open | [Resident memory](bugs/resident-memory-creeps-through-a-night.md). The check of the disks was wrong, and [was replaced](testing.md#changes-to-fault-tests) |
 | 22 | A job's first sample ran on few nodes | Fixed | [Details](bugs/small-nodes-went-deaf-while-binding.md) |
@@ -52,7 +52,7 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 | 43 | Keys, damaged catalogs, old connectors and one statement's list of files grow without a bound | Fixed, with limits | [Connectors are shut down](bugs/each-new-key-leaked-a-connector.md). Keys are the model's data, and only an operator may delete a damaged catalog. The list of files has no bound but the heap's guard, which we have not tried on it |
 | 44 | A command waits for ever if only its own connection is dropped, and JDBC tries for two minutes | Limit | A command is promised to give up on a silent gateway, and to wait for one that answers. The driver is Trino's |
 | 45 | A far-off clock hid a node's memory | Fixed | [Details](bugs/far-off-clock-hid-a-nodes-memory.md) |
-| 46 | A gateway that dies in `CREATE TABLE AS` leaves an Iceberg folder | Limit | No table is left, as is promised, and the guide says to delete the folder |
+| 46 | A gateway that dies in `CREATE TABLE AS` leaves an Iceberg folder | Open | [Details](bugs/dead-creation-blocks-its-iceberg-folder.md) |
 | 47 | Each change of shares sends the whole layout, and 1,000 nodes were never run | Limit | The README says the second. The first costs only time |
 | 48 | Without a majority, a changed password could see and kill queries | Fixed, with a limit | [Details](bugs/unchecked-password-could-kill-queries.md). It still reads `system.jobs`, which is promised to answer then |
 | 49 | A password in a malformed or nested statement was recorded | Fixed | [A statement](bugs/malformed-statement-recorded-its-secret.md), [a call](bugs/malformed-command-in-a-call-kept-its-secret.md) |

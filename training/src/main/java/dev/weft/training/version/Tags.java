@@ -10,8 +10,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The names that a model's versions have been given. A version with a tag is kept. */
-public record Tags(SortedMap<String, Long> versions) {
+/**
+ * The names that a model's versions have been given. A version with a tag is kept.
+ *
+ * @param withheld the last result that its job was meant to publish, and did not. Earlier releases did not record it
+ */
+public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
     /** The tag that production reads. It never names a lower version than it did before. */
     public static final String PUBLISHED = "published";
 
@@ -28,7 +32,7 @@ public record Tags(SortedMap<String, Long> versions) {
      */
     public static Tags of(Snapshot snapshot, Model model) {
         return snapshot.get(key(model), Tags.class).orElseGet(() -> {
-            Tags none = new Tags(new TreeMap<>());
+            Tags none = new Tags(new TreeMap<>(), Optional.empty());
             return Versions.latest(snapshot, model)
                     .map(latest -> none.with(PUBLISHED, latest.number()))
                     .orElse(none);
@@ -59,13 +63,17 @@ public record Tags(SortedMap<String, Long> versions) {
         if (changed.keySet().stream().filter(name -> !name.equals(PUBLISHED)).count() > TAGS_MAX) {
             throw ModelException.invalid("A model has at most %d tags; drop one first", TAGS_MAX);
         }
-        return new Tags(changed);
+        return new Tags(changed, withheld);
     }
 
     Tags without(String tag) {
         SortedMap<String, Long> changed = new TreeMap<>(versions);
         changed.remove(tag);
-        return new Tags(changed);
+        return new Tags(changed, withheld);
+    }
+
+    Tags withholding(long version) {
+        return new Tags(versions, Optional.of(version));
     }
 
     static String key(Model model) {

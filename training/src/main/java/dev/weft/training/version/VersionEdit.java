@@ -72,6 +72,12 @@ public final class VersionEdit {
         return put(Tags.PUBLISHED, version);
     }
 
+    /** Notes that a job's result was meant to be published, and is not. */
+    public VersionEdit withhold(long version) {
+        tags = tags.withholding(version);
+        return this;
+    }
+
     public VersionEdit tag(String tag, long version) {
         return put(unreserved(tag), version);
     }

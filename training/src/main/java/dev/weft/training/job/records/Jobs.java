@@ -46,7 +46,12 @@ public final class Jobs {
 
     /** Whether a job has made a result that was meant to be published, and neither it nor a later version is. */
     public static boolean isWithheld(Snapshot snapshot, Model model) {
-        long published = Tags.of(snapshot, model).published().orElse(-1L);
+        Tags tags = Tags.of(snapshot, model);
+        long published = tags.published().orElse(-1L);
+        if (tags.withheld().isPresent()) {
+            return tags.withheld().get() > published;
+        }
+        // Of an earlier release's result, only its job can tell.
         return Versions.lasting(snapshot, model).stream()
                 .filter(version -> version.endsJob() && version.number() > published)
                 .flatMap(version -> find(snapshot, version.job()).stream())
@@ -236,6 +241,8 @@ public final class Jobs {
         Optional<String> objection = objectionTo(job, error, result).or(verdict::objection);
         if (objection.isEmpty()) {
             edit.publish(result.orElseThrow().number());
+        } else if (!job.terms().unpublished()) {
+            result.ifPresent(version -> edit.withhold(version.number()));
         }
         put(
                 edit.apply(),

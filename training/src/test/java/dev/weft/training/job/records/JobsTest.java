@@ -236,6 +236,32 @@ final class JobsTest {
         assertThat(Versions.published(now(), MODEL)).map(Version::number).contains(10L);
     }
 
+    /** A backup holds no jobs, and only the last 200 that have ended are kept. */
+    @Test
+    void aResultCountsAsWithheldWithoutItsJobUntilOneIsPublished() {
+        RunId byHand = startJob();
+        commit(byHand, -1, 0);
+        commit(byHand, 0, 10);
+        apply(Jobs.end(now(), byHand, Optional.empty(), Instant.EPOCH));
+        forgetJobs();
+        assertThat(Jobs.isWithheld(now(), MODEL)).as("with publish = false").isFalse();
+
+        apply(submission(false));
+        RunId bad = openAttempt(Jobs.activeOn(now(), MODEL).orElseThrow().id());
+        commit(bad, 10, 20);
+        var worse = new Verdict(Optional.empty(), Optional.of("It is worse"));
+        apply(Jobs.end(Transaction.on(now()), bad, Optional.empty(), worse, Instant.EPOCH));
+        forgetJobs();
+        assertThat(Jobs.isWithheld(now(), MODEL)).isTrue();
+
+        apply(restoration());
+        assertThat(Jobs.isWithheld(now(), MODEL)).isFalse();
+    }
+
+    private void forgetJobs() {
+        apply(Transaction.on(now()).deleteUnder(Jobs.PREFIX).build());
+    }
+
     private Transaction restoration() {
         Version latest = Versions.latest(now(), MODEL).orElseThrow();
         return ModelChanges.restore(
@@ -260,8 +286,12 @@ final class JobsTest {
     }
 
     private Transaction submission() {
+        return submission(true);
+    }
+
+    private Transaction submission(boolean unpublished) {
         TrainRequest trainRequest =
-                new TrainRequest(new TrainRequest.Iterations(100), 0, 0, true, "test", "query", Instant.EPOCH);
+                new TrainRequest(new TrainRequest.Iterations(100), 0, 0, unpublished, "test", "query", Instant.EPOCH);
         FrozenQuery source = new FrozenQuery(QUERY, "", List.of(file(2).toString()), List.of(), 0);
         return Jobs.submit(now(), Jobs.draft(now(), MODEL, trainRequest, source))
                 .build();
