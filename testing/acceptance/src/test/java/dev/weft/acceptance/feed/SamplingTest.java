@@ -195,7 +195,8 @@ final class SamplingTest {
     /** The batch is drawn again after the changes, as it is when a job goes back to its last commit. */
     @Test
     void aRunKeepsTheRowsThatAreDeletedOrUpdatedAfterItsStart() {
-        sql.execute("CREATE TABLE changing WITH (keep_versions = 1) AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
+        sql.execute(
+                "CREATE TABLE changing WITH (keep_versions = 1) AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
         create("unchanged", "SELECT * FROM changing");
         create("changed", "SELECT * FROM changing");
         sql.execute("TRAIN MODEL unchanged TO VERSION 20");
