@@ -159,6 +159,9 @@ Those tests were later read once more, and most of those on real processes were 
 the system's timers. No test failed for that reason, but `FullRegionsTest` showed [a fault of the system](bugs/spare-regions-were-too-few.md), and is unchanged. By reading alone, the hoarder of `FullHeapExitTest` could be relieved in the last moments of
 its filling, fill the heap again before the next look, and so be ended. It now offers its memory only once it has filled the heap. **That change awaits review.**
 
+Repeating `CatalogRecoveryTest` on busy cores showed two more faults of the system, and changed no test. One is [a won election that was taken for a failed disk](bugs/won-election-was-taken-for-a-failed-disk.md). The other is that a closed node's last
+probe of its disk could still make its file, so that twice the node's folder could not be deleted. Closing now waits up to 5 s for that probe.
+
 Surefire used to hand the classes of one large part to five JVMs as they became free. So which classes shared a cluster, and in what order, changed from run to run, and a run that passed said little about the next.
 Each package is now a part, and runs its classes in the order of their names.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 380, 355 are fixed and 25 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 381, 356 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -61,6 +61,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
+| PROMISE | [A gateway that had just won an election could take that for a failure of its disk, and give up the lead](won-election-was-taken-for-a-failed-disk.md) |  | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
 | PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |
 

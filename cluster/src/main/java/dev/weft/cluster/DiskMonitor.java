@@ -27,6 +27,8 @@ public final class DiskMonitor implements AutoCloseable {
     /** A sync may wait for seconds behind a large model's tiles. */
     private static final Duration ANSWER_TIME_MAX = Duration.ofSeconds(30);
 
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+
     private final Path directory;
     private final BackgroundLoop loop;
     private volatile Optional<NodeTrouble> found = Optional.empty();
@@ -70,8 +72,9 @@ public final class DiskMonitor implements AutoCloseable {
         }
     }
 
+    /** A probe that is under way would make its file after the node has let go of the folder. */
     @Override
     public void close() {
-        loop.close();
+        loop.closeAndWait(CLOSE_PATIENCE);
     }
 }

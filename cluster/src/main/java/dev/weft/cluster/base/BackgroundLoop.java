@@ -1,5 +1,6 @@
 package dev.weft.cluster.base;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -47,5 +48,11 @@ public final class BackgroundLoop implements Registration {
     public void close() {
         closed = true;
         thread.interrupt();
+    }
+
+    /** Closes the loop, and waits up to so long for a step that is under way. */
+    public void closeAndWait(Duration patience) {
+        close();
+        Uninterruptibles.joinUninterruptibly(thread, patience);
     }
 }

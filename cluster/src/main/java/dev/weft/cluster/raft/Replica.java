@@ -17,6 +17,7 @@ import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -473,6 +474,9 @@ final class Replica implements AutoCloseable {
                 folder.syncNames();
             }
             return true;
+        } catch (ClosedByInterruptException _) {
+            // Ratis interrupts the other requests as soon as the election is decided, which says nothing of the disk.
+            return false;
         } catch (IOException e) {
             machine.writeFailed(e);
             return false;

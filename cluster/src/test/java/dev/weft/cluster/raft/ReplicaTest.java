@@ -35,6 +35,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -180,6 +181,25 @@ final class ReplicaTest {
         Field field = declarer.getDeclaredField(name);
         field.setAccessible(true);
         return field.get(holder);
+    }
+
+    @Test
+    void aRequestForAVoteThatIsNoLongerNeededIsNoFailureOfTheDisk() throws Exception {
+        var transport = (RatisTransport) fieldOf(replica, "transport");
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(header(1))
+                .setCandidateTerm(1)
+                .build();
+
+        Thread.currentThread().interrupt();
+        try {
+            assertThat(transport.requestVote(request).getServerReply().getSuccess())
+                    .isFalse();
+        } finally {
+            Thread.interrupted();
+        }
+
+        assertThat(replica.whyStopped()).isEmpty();
     }
 
     @Test
