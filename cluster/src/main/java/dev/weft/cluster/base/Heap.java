@@ -1,8 +1,14 @@
 package dev.weft.cluster.base;
 
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Tells how much of this JVM's heap is taken by live objects, as opposed to garbage. */
@@ -31,6 +37,16 @@ public final class Heap {
 
     /** Null unless they are kept. */
     private static volatile SpareRegions spare;
+
+    /**
+     * The serial collector's space for old objects.
+     *
+     * @param sizeBytes what it holds without growing
+     * @param survivedBytes what its last collection left
+     * @param sinceCollection its age, if it was never collected
+     */
+    public record OldSpace(
+            long usedBytes, long sizeBytes, long survivedBytes, Duration age, Duration sinceCollection) {}
 
     private Heap() {}
 
@@ -107,6 +123,28 @@ public final class Heap {
         options.setVMOption(FREE_PERCENT_MAX, "50");
         System.gc();
         options.setVMOption(FREE_PERCENT_MAX, usual);
+    }
+
+    /** It is absent under another collector. */
+    public static Optional<OldSpace> oldSpace() {
+        return TENURED.map(pool -> {
+            Duration age =
+                    Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+            long collectedAt = ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                    .filter(collector -> List.of(collector.getMemoryPoolNames()).contains(pool.getName()))
+                    .map(GarbageCollectorMXBean::getLastGcInfo)
+                    .filter(Objects::nonNull)
+                    .mapToLong(GcInfo::getEndTime)
+                    .max()
+                    .orElse(0);
+            MemoryUsage now = pool.getUsage();
+            return new OldSpace(
+                    now.getUsed(),
+                    now.getCommitted(),
+                    pool.getCollectionUsage().getUsed(),
+                    age,
+                    age.minusMillis(collectedAt));
+        });
     }
 
     /** What all objects take, with the garbage since the last collection. */

@@ -95,6 +95,7 @@ final class Node implements AutoCloseable {
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
+        own(SteadyHeap.start());
         if (cluster.self().gateway()) {
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }
