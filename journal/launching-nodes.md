@@ -20,6 +20,8 @@ Otherwise G1. Its effect on training has not been measured. For five local nodes
 Our first guess, that huge pages were the excess, was wrong. Tracking showed 216 MB of committed heap, half of it in use, and 86 MB
 of G1's own tables. The last row is what we ship; its three changes were not separated. With a quieter machine, five nodes served after 16 s.
 
+A small node's heap [keeps the size that it has reached](bugs/resident-memory-creeps-through-a-night.md), and malloc is no longer asked for huge pages.
+
 **No class-data archive, so far.** An earlier experiment cut a one-core worker's start from 11.9 s to 8.2 s with one. But it is 99 MB,
 fits only one JDK build and one set of jar timestamps, and needs a training run in the build. Start-up is within its target without it.
 

@@ -175,7 +175,8 @@ Somebody else then read those changes. `hostile-clients` is **stricter**: it sen
 
 The long night's new check of the disks (6590de52) replaced one that counted two copies for three and knew neither log, and so could never pass. It was **weaker than it needed to be, and is repaired**. It judged the catalog's whole folder by the rise of its peak,
 which can understate a leak by nearly half, and it added the audit log's unused allowance to the 0.5 MB. Now only the log's segments count by their peak, no node may hold over 7,000 entries in them, and the audit log may not exceed its allowance at all.
-The reading of the folders was tried on a night that was under way, but no night has been run with this check.
+Someone who did not write the repaired check then tried it, and found it **as strict as it claims, and able to fail**. They gave it 24 minutes of readings from a night without faults, which passed: the disks grew by 1,113 kB a minute, of which appends explain 824, the audit log by 149 of its 288,
+and the catalog's log held 3,836 entries. Then they added four planted leaks to those readings, one at a time, as real files: 600 kB a minute in the store, the same beside the log's segments, 300 kB a minute in the audit log, and a log that is never cut. Each broke its own rule and no other.
 
 A last reader, who ran nothing, found that check **looser in total** than the old one, for good reason: it allows the third copy, whole blocks and the audit log. Its 800 bytes for a statement are generous against the documented 300 for a line.
 The same reader found `RowSinkTest` and the last change to `WriteOutcomesTest` **as strict**, and so is `SmallestNodes` without its query of `tpch`, compared with the tests that it replaced. That query had shown [a bug](bugs/sample-text-is-outside-the-nodes-memory.md), which has a test of its own.
@@ -229,6 +230,9 @@ The last part is ten times what the benchmark allows in an hour, so its verdict 
 **A second whole night failed too, on resident memory alone.** [It ran](../docs/results/20270105T163939-night-05eff8c-dirty.json) on what became 6590de52, with the first one's seed, 105146, with both clusters on four cores that other work also used at times, and with the JVM's account of its memory switched on.
 The two gateways grew by 2.3 and 2.7 MB a minute, although that build collected their old objects every three minutes. [The bug is open](bugs/resident-memory-creeps-through-a-night.md), and its file has the trace.
 Their threads went from 253 to 257 and from 256 to 247. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 75,836, and none of 14,438 checked answers was wrong.
-The disks grew by 0.91 MB a minute, which appends and the audit log explain. That verdict is of the new check of the disks before it was tightened. No worker's memory has been watched yet.
+The disks grew by 0.91 MB a minute, which appends and the audit log explain. That verdict is of the new check of the disks before it was tightened.
+
+**The heap has since been held level,** and [the bug's file](bugs/resident-memory-creeps-through-a-night.md) has two shorter nights with that change. One of them had no faults, so that we could watch **a worker**. Its heap found its size in the first ten minutes.
+In the three quarters of an hour, the medians of its resident memory were 1,320, 1,383 and 1,395 MB, so it gained 0.8 MB a minute at the end. About half of that was compiled code and classes. Its threads stayed between 119 and 127 after the first minute, and its open files between 301 and 312.
 
 An attempt to time `desk` and the lookups against ad0d0f4c gave no figures: all six runs met the limit of 260 s that we had set for each.
