@@ -157,7 +157,8 @@ Someone who wrote none of these changes read them, and found each old test wrong
 
 Those tests were later read once more, and most of those on real processes were run with all clocks and time limits slowed two or three times, by a preloaded library. That makes a busy machine look like a fast one, on which a client outruns
 the system's timers. No test failed for that reason, but `FullRegionsTest` showed [a fault of the system](bugs/spare-regions-were-too-few.md), and is unchanged. By reading alone, the hoarder of `FullHeapExitTest` could be relieved in the last moments of
-its filling, fill the heap again before the next look, and so be ended. It now offers its memory only once it has filled the heap. **That change awaits review.**
+its filling, fill the heap again before the next look, and so be ended. It now offers its memory only once it has filled the heap. A reviewer found that as strict: a relief that is asked for
+earlier waits for its thread, and both cases keep their exit statuses.
 
 Repeating `CatalogRecoveryTest` on busy cores showed two more faults of the system, and changed no test. One is [a won election that was taken for a failed disk](bugs/won-election-was-taken-for-a-failed-disk.md). The other is that a closed node's last
 probe of its disk could still make its file, so that twice the node's folder could not be deleted. Closing now waits up to 5 s for that probe.

@@ -13,3 +13,5 @@
 **Fix.** `FoldedConstants` counts what the calls of one statement are replaced by, less the constants that they replace. The statement fails once its other constants exceed an eighth of the heap. One single constant is still left to the guard, and each of several statements has its own eighth. Without the fix the test's statement was stopped only by that guard, and the test failed.
 
 **Cost.** A statement with over 61 MB of computed constants needs more than the smallest heap. Constants that the planner computes and then throws away count too.
+
+**Second look.** By reading the change, it can only refuse a statement, and never alters a constant. Nothing was found beyond the limits that are named above.

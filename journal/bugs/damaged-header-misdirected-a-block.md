@@ -13,3 +13,5 @@
 **Fix.** It also covers the frame, the transfer, the row and the nodes that are yet to be reached. The attempt fails at once, as for a damaged block.
 
 **Cost.** The block protocol is now version 4. One more checksum of some twenty bytes at each end of a message, which was not measured.
+
+**Second look.** By reading, a damaged length or count of nodes shifts what the checksums cover, and so fails too. Nothing was found.

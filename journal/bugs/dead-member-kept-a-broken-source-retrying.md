@@ -14,3 +14,5 @@
 A query that exceeds a limit still waits for the member, whose memory may be what it lacks, and so does the start of a scheduled run. Both say why.
 
 **Cost.** None.
+
+**Second look.** By reading the change, a node that is up or down at another look begins the ten minutes again, and a limit never counts beside a dead member. Nothing was found.

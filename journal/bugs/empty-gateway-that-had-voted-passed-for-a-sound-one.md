@@ -14,3 +14,5 @@ The three elected a leader by themselves, in the same lineage. It is [the half-f
 **Fix.** A commit is in most logs. So once any gateway knows of a commit, every empty log counts as a lost disk, unless an operator has told that gateway to go on.
 
 **Cost.** A gateway's status gains a field.
+
+**Second look.** By reading, founders are not held up, and a forced gateway with an empty log has promised nothing since. Its status could for an instant show the force with the old term, which would have let another go on in the old lineage; the two are now read in the safe order, without a test.

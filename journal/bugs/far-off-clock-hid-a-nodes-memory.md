@@ -13,3 +13,5 @@
 **Fix.** `MemoryCalls` asks over the links between nodes, which use no clocks. The test sets no clock, since that needs a library. It sends the engine's own requests nowhere instead. It failed without the fix.
 
 **Cost.** The calls between nodes gained `task.memory`.
+
+**Second look.** By reading the change, the call has a time limit and uses no token. Nothing was found.

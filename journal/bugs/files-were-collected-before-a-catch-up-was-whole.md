@@ -14,3 +14,5 @@ Had the others lost their disks just then, the recovery would have [gone back](r
 **Fix.** A gateway counts as behind until its catch-up is whole.
 
 **Cost.** A round that meets such a gateway deletes nothing.
+
+**Second look.** By reading, a goal is met by the first message that brings the leader's whole log, under any later leader too, so a running gateway cannot hold up the collector for good. Nothing was found.

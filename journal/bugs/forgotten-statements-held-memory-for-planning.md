@@ -13,3 +13,5 @@
 **Fix.** `LongStatements` asks `Admission` whether the statement is yet to be parsed, and no longer guesses from the time.
 
 **Cost.** None.
+
+**Second look.** By reading, every statement becomes a query of the engine before `Admission` says so, also one that fails to parse, so no share goes early or stays for good. Nothing was found.

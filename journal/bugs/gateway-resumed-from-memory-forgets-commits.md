@@ -17,3 +17,5 @@ A jump of the clock does not tell the runs apart, as a pause makes one too. To t
 A worker that has seen the change [shows it up](old-disks-under-most-gateways-go-unnoticed.md), unless a resumed leader has counted past it before the worker speaks. A leader could remember what it has shown to each worker, which would narrow that gap but not close it. That was not built.
 
 **Cost.** None.
+
+**Second look.** By reading, the argument holds for all that gateways can tell each other. Only a sign from the hypervisor could tell the runs apart, and not every one gives it.

@@ -15,3 +15,5 @@ They went on from the part that they had been sent, in the same lineage, althoug
 A gateway on an old disk that has not yet been sent anything has no goal. That is the case of [old disks under most gateways](old-disks-under-most-gateways-go-unnoticed.md), which only a worker can show up.
 
 **Cost.** A gateway's status carries the goal, and its folder may gain that small file.
+
+**Second look.** By reading, a mark that was given up holds nobody up after any later leader or recovery, and a crash at each step of going back is safe. But [a leader's restart erased the goal](new-leader-made-gateways-forget-known-commits.md), which was forced and mended.

@@ -13,3 +13,5 @@
 **Fix.** The guard also empties the caches and measures the live objects. If over half the heap is then more than the scan can have, the scan was crowded out, and is repeated.
 
 **Cost.** A full collection whenever a scan is refused. A scan that itself keeps half the heap from earlier turns without counting it is repeated, and does not fail its job.
+
+**Second look.** By reading the change, it only turns a failure of the job into another try. Nothing was found.

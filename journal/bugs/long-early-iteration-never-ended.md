@@ -13,3 +13,5 @@
 **Fix.** Attempts that stood still go on doubling it. Other failures keep their bound, so that a job which has lost many nodes still notices a hang. The time that is thrown away grows only in step with the iteration.
 
 **Cost.** A job that truly hangs six or more times in a row is begun again later each time. `STOP TRAINING` and the end of its interval do not wait for that.
+
+**Second look.** By reading, the longest wait cannot overflow, and progress resets it. A new leader begins the doubling again, which costs time only.

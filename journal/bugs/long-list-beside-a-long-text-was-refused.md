@@ -13,3 +13,5 @@
 **Fix.** `DictionaryUses` counts how often the pages really use texts of each order of length, and a row is priced at the longest uses that its list has places for. The file is now read, and one whose long list really repeats the long text is still refused.
 
 **Cost.** The inspection of a list of texts decodes the numbers of its entries. We did not time that.
+
+**Second look.** By reading the change, the uses are counted over the whole chunk, so a row's price is still an upper bound. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** `BoundedSpills` counts what each of the system's own queries has spilled. A scan is too large only if it has nine tenths of the node's spills, and at least 256 MB. Otherwise it is repeated, and `system.jobs` says why. Clients' errors are as they were.
 
 **Cost.** A job whose scan must spill waits, until it is stopped, on a disk that never has 256 MB for that.
+
+**Second look.** By reading the change, a query's count goes when its spills are freed, and clients' errors are unchanged. Nothing was found.

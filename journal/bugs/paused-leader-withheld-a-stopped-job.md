@@ -15,3 +15,5 @@ The job ended unpublished and said that its last version could not be read, alth
 The test failed without the fix, and the seed passes with it. The limits on failing tries and on scans still count a pause, since they bound how long a user waits. This was not tried on real processes.
 
 **Cost.** A gateway that is paused again and again reports a standstill later.
+
+**Second look.** By reading, the watch's time never goes back and grows with every look, so a real standstill is still seen. Nothing was found.

@@ -15,3 +15,5 @@
 A gateway that does go back takes up its old mark again, so that it does not look cut.
 
 **Cost.** A catch-up makes one more small synced write at its start, and a gateway's status gains a field.
+
+**Second look.** By reading, the lowered mark is covered by the goal that is kept. But [an older whole catalog still sent the gateway back to its stump](older-catalog-sent-a-gateway-back-to-its-stump.md), which was forced and mended.

@@ -14,3 +14,5 @@
 `UpgradeTest` now turns third copies off, since its old versions would get theirs at once, and that changes which of them are kept.
 
 **Cost.** After a restart a copy may come sooner than in five minutes.
+
+**Second look.** By reading, the first look comes as the gateway starts, and can only shorten a wait. Nothing was found.

@@ -15,3 +15,5 @@ fill two. The collector's log showed all 64 regions taken at 355 MB, before the 
 three were always free. The new test failed ten times in ten with two regions. A node with many more threads can still use up five.
 
 **Cost.** Under G1, 24 MB more of the heap is held back, of which half is touched.
+
+**Second look.** The change and its test were read, and nothing was found. The number rests on measurement, and is no bound, as is said above.

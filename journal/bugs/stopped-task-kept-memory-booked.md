@@ -13,3 +13,5 @@
 **Fix.** `HeapMends` closes the buffers when their last pages cannot be sent, and lets the failure go on.
 
 **Cost.** None.
+
+**Second look.** By reading the change, the failure always goes on to the engine, so no rows can be dropped silently. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** Its `TableSink` only copies. The same table was then optimized on the smallest heap. The test uses a NULL in a column that forbids it, which takes the same path and needs no large heap. It was not run without the fix.
 
 **Cost.** Copying that row nearly filled the smallest heap. So a table from much larger nodes may end a small one that optimizes it, as it could before the limit.
+
+**Second look.** By reading the change, only `OPTIMIZE` gets the sink that does not judge. Nothing was found.

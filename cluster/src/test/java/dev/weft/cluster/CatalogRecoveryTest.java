@@ -2,6 +2,7 @@ package dev.weft.cluster;
 
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -257,6 +258,28 @@ final class CatalogRecoveryTest {
         cluster.wipe(1);
         cluster.withhold((_, _) -> false);
         cluster.launch(0, 1);
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
+    /** The recovery would go on from the stump, which is no safer than the part that has been sent since. */
+    @Test
+    void aGatewayWhoseLogWasCutGivesAllThatItWasSentIfTheWholeCatalogIsOlderThanItsStump() throws IOException {
+        start(3, 0);
+        cluster.stop(1);
+        makeAHistoryOfSeveralMessages();
+        cluster.get(2, "key");
+        cluster.stop(2);
+        for (Path segment : CatalogFiles.of(cluster, 2).named("log_.*")) {
+            Files.writeString(
+                    segment, Files.readString(segment, ISO_8859_1).replace("further on", "FURTHER ON"), ISO_8859_1);
+        }
+        sendAllButItsEndTo(1, 2);
+
+        cluster.stop(0);
+        cluster.wipe(0);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0);
         cluster.recover();
         assertThat(cluster.get(0, "key")).contains("further on");
     }

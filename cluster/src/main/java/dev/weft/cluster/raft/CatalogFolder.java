@@ -242,7 +242,7 @@ final class CatalogFolder {
         LogPosition goal = catchUpGoal();
         if (!survey.last().reaches(goal) && !before.last().equals(LogPosition.NONE)) {
             kept.saveTerm(Math.max(goal.term(), Math.max(latestTerm(survey), kept.latestTerm(before))));
-            ConfirmedMark.write(givenUpFile, goal.max(givenUpGoal()));
+            giveUpGoal();
             ConfirmedMark.write(markFile, before.confirmed().orElse(LogPosition.NONE));
             moveHistoryAway();
             DurableFiles.rename(kept.logs.getParent(), logs.getParent());
@@ -250,9 +250,14 @@ final class CatalogFolder {
         endCatchUp();
     }
 
-    /** Whether the folder held no history when it was kept for a {@link CatchUp}. */
-    boolean catchUpBeganEmpty() throws IOException {
-        return new CatalogFolder(beforeCatchUp).survey().last().equals(LogPosition.NONE);
+    /** Keeps the goal as a known commit, before it is dropped or replaced. */
+    void giveUpGoal() throws IOException {
+        ConfirmedMark.write(givenUpFile, catchUpGoal().max(givenUpGoal()));
+    }
+
+    /** Where the history ended when it was kept for a {@link CatchUp}. */
+    LogPosition catchUpStart() throws IOException {
+        return new CatalogFolder(beforeCatchUp).survey().last();
     }
 
     /** Whether the folder lacked confirmed changes when it was kept for a {@link CatchUp}. */
@@ -262,8 +267,9 @@ final class CatalogFolder {
 
     /** Makes the folder empty again, if a {@link CatchUp} that began so is unfinished. */
     void dropFragment() throws IOException {
-        if (!survey().last().reaches(catchUpGoal()) && catchUpBeganEmpty()) {
+        if (!survey().last().reaches(catchUpGoal()) && catchUpStart().equals(LogPosition.NONE)) {
             doubt("it has given up the part of the catalog that it had been sent");
+            giveUpGoal();
             moveHistoryAway();
             endCatchUp();
         }

@@ -14,26 +14,27 @@ import java.time.Duration;
  *
  * <p>A gateway that began empty has nothing to go back to. Until it is abreast it holds a <i>fragment</i>, from which a
  * recovery goes on only if no other gateway has a catalog. Nor does one whose log was <i>cut</i> by damage go back, unless
- * another has a whole catalog: it would give up what it had promised, for a revision whose files nobody has kept.
+ * another has a whole catalog that is no older than the stump: it would give up what it had promised, for a revision whose
+ * files nobody has kept.
  */
 final class CatchUp {
     /** Less than the silence after which a gateway counts as down, and the collector stops waiting for it. */
     private static final Duration RECENT = Duration.ofSeconds(3);
 
     private final CatalogFolder folder;
-    private final LogPosition givenUp;
+    private volatile LogPosition givenUp;
     private volatile Deadline abreastUntil = Deadline.after(Duration.ZERO);
 
     /** What the log must reach before the kept folder is of no more use, or {@link LogPosition#NONE} if none is kept. */
     private volatile LogPosition goal;
 
-    private volatile boolean beganEmpty;
+    private volatile LogPosition start;
     private volatile boolean beganCut;
 
     CatchUp(CatalogFolder folder) throws IOException {
         this.folder = folder;
         this.goal = folder.catchUpGoal();
-        this.beganEmpty = !goal.equals(LogPosition.NONE) && folder.catchUpBeganEmpty();
+        this.start = goal.equals(LogPosition.NONE) ? LogPosition.NONE : folder.catchUpStart();
         this.beganCut = !goal.equals(LogPosition.NONE) && folder.catchUpBeganCut();
         this.givenUp = folder.givenUpGoal();
     }
@@ -42,7 +43,12 @@ final class CatchUp {
         return goal;
     }
 
-    /** The goal of the last catch-up that was undone. Gateways that go on without it must begin a lineage. */
+    /** Where the log would end if it went back to before an unfinished catch-up. */
+    LogPosition fallback(LogPosition last) {
+        return isUnfinished(last) ? start : last;
+    }
+
+    /** The furthest goal that was given up, by going back or for a lower one. Gateways that go on without it must begin a lineage. */
     LogPosition givenUp() {
         return givenUp;
     }
@@ -53,7 +59,7 @@ final class CatchUp {
     }
 
     boolean isFragment(LogPosition last) {
-        return isUnfinished(last) && beganEmpty;
+        return isUnfinished(last) && start.equals(LogPosition.NONE);
     }
 
     boolean isUnfinished(LogPosition last) {
@@ -70,6 +76,11 @@ final class CatchUp {
             throws IOException {
         if (isUnfinished(last)) {
             if (!goal.reaches(abreast)) {
+                if (abreast.index() < goal.index()) {
+                    // A leader that has restarted knows of no commit until it has made one.
+                    folder.giveUpGoal();
+                    givenUp = folder.givenUpGoal();
+                }
                 folder.setCatchUpGoal(abreast);
                 goal = abreast;
             }
@@ -78,7 +89,7 @@ final class CatchUp {
         boolean mayStopShort = !end.reaches(abreast) || (divisible && abreastUntil.passed());
         if (mayStopShort && !last.reaches(abreast)) {
             folder.keepForCatchUp(confirmed, abreast);
-            beganEmpty = last.equals(LogPosition.NONE);
+            start = last;
             beganCut = !last.reaches(confirmed);
             goal = abreast;
         }

@@ -303,6 +303,8 @@ final class Replica implements AutoCloseable {
     ReplicaStatus status(String clusterId) {
         // The mark is read before the log, which a moment later is sure to reach it unless the log has been cut.
         LogPosition confirmed = machine.confirmed();
+        // This is read before the term, so that whoever goes on because we were forced also learns of our new lineage.
+        boolean forced = gate.isForced();
         // The term is read on both sides, so that leadership of one term is never claimed for another.
         long term = term();
         boolean leads = isLeader();
@@ -316,9 +318,10 @@ final class Replica implements AutoCloseable {
                 last,
                 confirmed.max(catchUp.givenUp()),
                 catchUp.goal(),
+                catchUp.fallback(last),
                 doubt.isPresent() || catchUp.isFragment(last),
                 catchUp.isCut(last, confirmed),
-                gate.isForced(),
+                forced,
                 gate.caughtUp(last),
                 gate.isUnvouched(),
                 leads && term == termAfter);

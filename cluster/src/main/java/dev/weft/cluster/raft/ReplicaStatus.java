@@ -6,6 +6,7 @@ import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -15,6 +16,7 @@ import java.util.Set;
  * @param voters the gateways according to its log; while one is being replaced, the old and the new together
  * @param confirmed lies beyond the end of its log if that has been cut, or has gone back to before a {@link CatchUp}
  * @param goal of its latest {@link CatchUp}: a leader's term, and the index of that leader's last commit
+ * @param fallback see {@link CatchUp#fallback}
  * @param doubted whether its log is known to be an old one, or is a fragment
  * @param cut see {@link CatchUp#isCut}
  * @param forced whether an operator has let it go on without proof
@@ -29,6 +31,7 @@ record ReplicaStatus(
         LogPosition last,
         LogPosition confirmed,
         LogPosition goal,
+        LogPosition fallback,
         boolean doubted,
         boolean cut,
         boolean forced,
@@ -54,8 +57,16 @@ record ReplicaStatus(
         return !end.reaches(confirmed) || (end.index() < goal.index() && Lineage.startOf(end.term()) <= goal.term());
     }
 
+    /**
+     * Whether a recovery should go on from one of these gateways' whole catalogs, rather than from the part that this one has
+     * been sent. It would not if the stump of a cut log were newer, since the newest log is chosen.
+     */
+    boolean givesWayToAnyOf(List<ReplicaStatus> all) {
+        return all.stream().anyMatch(one -> one.hasWholeCatalog() && (!cut || one.fallback.reaches(fallback)));
+    }
+
     /** Whether the gateway has all of the catalog that it last had, if need be by going back to before a {@link CatchUp}. */
-    boolean hasWholeCatalog() {
+    private boolean hasWholeCatalog() {
         return !doubted && !cut && !last.equals(LogPosition.NONE);
     }
 

@@ -167,7 +167,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private void goBack(Replica replica) throws InterruptedException {
         boolean fragment = replica.holdsFragment();
-        if ((fragment || replica.status(clusterId.get()).cut()) && !anyHasAWholeCatalog()) {
+        if ((fragment || replica.status(clusterId.get()).cut()) && !givesWayToAWholeCatalog()) {
             return;
         }
         if (fragment) {
@@ -178,9 +178,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
     }
 
-    private boolean anyHasAWholeCatalog() {
-        return require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)).stream()
-                .anyMatch(ReplicaStatus::hasWholeCatalog);
+    private boolean givesWayToAWholeCatalog() {
+        List<ReplicaStatus> all = require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways));
+        return all.getFirst().givesWayToAnyOf(all);
     }
 
     private void nameNewVotersIfDue() throws InterruptedException {

@@ -4,6 +4,7 @@ import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
@@ -129,6 +130,31 @@ final class CatalogFolderTest {
             assertThat(folder.givenUpGoal()).isEqualTo(goal);
         }
         assertThat(steps).isGreaterThan(10);
+    }
+
+    @Test
+    void droppingAFragmentRemembersTheGoal() throws IOException {
+        CatalogFolder folder = new CatalogFolder(copies.resolve("raft"));
+        LogPosition goal = new LogPosition(3, 90);
+        folder.keepForCatchUp(LogPosition.NONE, goal);
+
+        folder.dropFragment();
+        assertThat(folder.catchUpGoal()).isEqualTo(LogPosition.NONE);
+        assertThat(folder.givenUpGoal()).isEqualTo(goal);
+    }
+
+    @Test
+    void aGoalIsRememberedWhenANewLeaderKnowsOfFewerCommits() throws IOException {
+        CatalogFolder folder = copy("copy");
+        LogPosition last = folder.survey().last();
+        LogPosition end = new LogPosition(last.term(), last.index() + 1);
+        LogPosition told = new LogPosition(last.term(), 500);
+        CatchUp catchUp = new CatchUp(folder);
+        catchUp.beforeWriting(last, last, end, false, told);
+
+        catchUp.beforeWriting(last, last, end, false, new LogPosition(last.term() + 1, 20));
+        assertThat(catchUp.givenUp()).isEqualTo(told);
+        assertThat(new CatchUp(folder).givenUp()).isEqualTo(told);
     }
 
     /** After a failed sync, the old files may hold bytes that are only in the system's cache. */

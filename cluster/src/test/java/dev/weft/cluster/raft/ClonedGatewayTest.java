@@ -120,6 +120,7 @@ final class ClonedGatewayTest {
                     none,
                     none,
                     none,
+                    none,
                     false,
                     false,
                     false,

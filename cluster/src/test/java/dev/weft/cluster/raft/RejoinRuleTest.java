@@ -75,6 +75,14 @@ final class RejoinRuleTest {
     }
 
     @Test
+    void aCutLogThatIsCatchingUpGivesWayOnlyToAWholeCatalogThatIsNoOlderThanItsStump() {
+        List<ReplicaStatus> others = List.of(wiped(2), restarted(3, 3, 10));
+        Status self = Status.ours(1, 3, 15);
+        assertThat(RejoinRule.decide(self.cutAt(10), others, true)).isInstanceOf(Wait.class);
+        assertThat(RejoinRule.decide(self.cutAt(11), others, true)).isEqualTo(new Bound(3, self.last(), true));
+    }
+
+    @Test
     void onlyDisksThatNeverBelongedToAClusterFoundOne() {
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
                 .isEqualTo(new Bound(0, LogPosition.NONE, true));
@@ -165,22 +173,27 @@ final class RejoinRuleTest {
         }
 
         ReplicaStatus build() {
-            return build(LogPosition.NONE, false, false, false);
+            return build(LogPosition.NONE, last, false, false, false);
         }
 
         ReplicaStatus catchingUpTo(long leaderTerm, long commitIndex) {
-            return build(new LogPosition(leaderTerm, commitIndex), false, false, false);
+            return build(new LogPosition(leaderTerm, commitIndex), last, false, false, false);
+        }
+
+        ReplicaStatus cutAt(long stump) {
+            LogPosition goal = new LogPosition(term, last.index() + 1);
+            return build(goal, new LogPosition(term, stump), false, false, false);
         }
 
         ReplicaStatus forced() {
-            return build(LogPosition.NONE, true, false, false);
+            return build(LogPosition.NONE, last, true, false, false);
         }
 
         ReplicaStatus caughtUp(boolean leader) {
-            return build(LogPosition.NONE, false, true, leader);
+            return build(LogPosition.NONE, last, false, true, leader);
         }
 
-        private ReplicaStatus build(LogPosition goal, boolean forced, boolean caughtUp, boolean leader) {
+        private ReplicaStatus build(LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
             return new ReplicaStatus(
                     gateway(number),
                     clusterId,
@@ -189,8 +202,9 @@ final class RejoinRuleTest {
                     last,
                     LogPosition.NONE,
                     goal,
+                    stump,
                     false,
-                    false,
+                    !stump.equals(last),
                     forced,
                     caughtUp,
                     false,
