@@ -14,3 +14,5 @@
 An ordered aggregate, a window, a sort and a join were each run on two nodes, and none ended one. The test's statements were run by hand on the build without the fix, and the test itself was not.
 
 **Cost.** One look at the heap for each 2 MB of a page that is larger than that.
+
+**Second look.** By reading the change, a piece that finds no room fails its task, and is never left out. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** Vectors that this memory could never hold go on the heap, within the import's share of it. The test needs the new method, so it was seen to fail with that rule taken out. No such gateway was run.
 
 **Cost.** None.
+
+**Second look.** By reading the change, vectors on the heap are claimed before they are allocated. Nothing was found.

@@ -4,7 +4,6 @@ import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;

@@ -193,7 +193,8 @@ final class RejoinRuleTest {
             return build(LogPosition.NONE, last, false, true, leader);
         }
 
-        private ReplicaStatus build(LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
+        private ReplicaStatus build(
+                LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
             return new ReplicaStatus(
                     gateway(number),
                     clusterId,
