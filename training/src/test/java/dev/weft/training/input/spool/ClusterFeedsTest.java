@@ -195,6 +195,27 @@ final class ClusterFeedsTest {
                 .hasMessageContaining("An older release");
     }
 
+    /** That release took such rows for one, however plain the query was. */
+    @Test
+    void norAreThoseAmongWhoseRepeatedRowsSomeShareAHash() {
+        start(LARGE, row -> row % 4 < 2 ? row % 4 : row);
+        table.width = 2;
+        table.plain = true;
+        fit(Optional.of("x1"));
+        var older = new FeedSpec(
+                new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, false),
+                spec.encoding(),
+                spec.seed(),
+                BATCH);
+        assertThat(feeds.getFirst().ids(older, 1)).hasSize(BATCH);
+
+        table.hashOfValue = value -> Math.max(1, value);
+        assertThat(feeds.getFirst().ids(spec, 1)).contains(Optional.of("0"), Optional.of("1"));
+        assertThatThrownBy(() -> feeds.getFirst().ids(older, 1))
+                .isInstanceOf(FeedException.class)
+                .hasMessageContaining("An older release");
+    }
+
     @Test
     void aSpoolOutlivesOneOfItsNodes() {
         start(LARGE, row -> row);
@@ -268,10 +289,14 @@ final class ClusterFeedsTest {
     }
 
     private void fit() {
+        fit(Optional.empty());
+    }
+
+    private void fit(Optional<String> id) {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
                 Optional.empty(),
-                Optional.empty(),
+                id,
                 false,
                 false,
                 false,

@@ -34,6 +34,11 @@ final class NumberTable implements SourceEngine {
     /** How many columns hold the same numbers. */
     int width = 1;
 
+    IntUnaryOperator hashOfValue = IntUnaryOperator.identity();
+
+    /** Whether the query of an older release is sure to have its rows. */
+    boolean plain;
+
     Runnable afterEachScan = () -> {};
     private final IntUnaryOperator values;
 
@@ -62,8 +67,8 @@ final class NumberTable implements SourceEngine {
             int start = starts.get(page);
             lane.add(new RowPage(
                     size,
-                    Collections.nCopies(width, new Numbers(start, values)),
-                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row]))));
+                    Collections.nCopies(width, new Numbers(start, values, hashOfValue)),
+                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row], hashOfValue))));
             lane.finish();
             counts.merge(node, (long) size, Long::sum);
         }
@@ -85,7 +90,7 @@ final class NumberTable implements SourceEngine {
 
     @Override
     public boolean hasTheRowsThatItHad(FrozenQuery source) {
-        return source.mendedEngine();
+        return source.mendedEngine() || plain;
     }
 
     @Override
@@ -106,7 +111,7 @@ final class NumberTable implements SourceEngine {
         throw new UnsupportedOperationException();
     }
 
-    private record Numbers(int start, IntUnaryOperator values) implements Cells {
+    private record Numbers(int start, IntUnaryOperator values, IntUnaryOperator hashOfValue) implements Cells {
         @Override
         public boolean isNull(int row) {
             return false;
@@ -114,17 +119,17 @@ final class NumberTable implements SourceEngine {
 
         @Override
         public double number(int row) {
-            return hash(row);
-        }
-
-        @Override
-        public long hash(int row) {
             return values.applyAsInt(start + row);
         }
 
         @Override
+        public long hash(int row) {
+            return hashOfValue.applyAsInt(values.applyAsInt(start + row));
+        }
+
+        @Override
         public String text(int row) {
-            return String.valueOf(hash(row));
+            return String.valueOf(values.applyAsInt(start + row));
         }
 
         @Override

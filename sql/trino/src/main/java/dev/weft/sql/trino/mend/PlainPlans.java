@@ -26,7 +26,6 @@ import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Logical;
 import io.trino.sql.ir.Reference;
-import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.plan.FilterNode;
 import io.trino.sql.planner.plan.OutputNode;
 import io.trino.sql.planner.plan.PlanNode;
@@ -105,15 +104,24 @@ public final class PlainPlans {
         return expression.children().stream().allMatch(PlainPlans::isPlain);
     }
 
-    /** The optimizer drew wrong conclusions from equalities between columns, and from those that 0 and -0 both meet. */
+    /**
+     * The optimizer drew wrong conclusions from equalities between columns, and from those that 0 and -0 both meet. It also makes a
+     * list of equalities that are joined by OR, and a list was wrong if it had a NULL.
+     */
     private static boolean isPlainCall(Call call) {
         String name = call.function().name().functionName();
         if (EQUALITIES.stream().anyMatch(name::equalsIgnoreCase)) {
-            return call.arguments().stream()
-                    .anyMatch(side -> !FLOATING.contains(side.type())
-                            && SymbolsExtractor.extractUnique(side).isEmpty());
+            return call.arguments().stream().anyMatch(side -> !FLOATING.contains(side.type()) && isKnownValue(side));
         }
         return isOperatorName(name) || FUNCTIONS.contains(name);
+    }
+
+    private static boolean isKnownValue(Expression expression) {
+        return switch (expression) {
+            case Constant constant -> constant.value() != null;
+            case Cast cast -> isKnownValue(cast.expression());
+            default -> false;
+        };
     }
 
     private static boolean isPlain(Type type) {

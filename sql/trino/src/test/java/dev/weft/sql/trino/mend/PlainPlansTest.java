@@ -6,6 +6,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DateType.DATE;
 import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.TimestampType.TIMESTAMP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +67,7 @@ final class PlainPlansTest {
     void rowsThatArePickedByComparingNumbersArePlain() {
         assertThat(List.of(
                         call(EQUAL, BOOLEAN, K, ONE),
+                        call(EQUAL, BOOLEAN, new Cast(new Constant(INTEGER, 1L), BIGINT), K),
                         call(LESS, BOOLEAN, call("sqrt", DOUBLE, X), new Cast(K, DOUBLE)),
                         new IsNull(new Reference(TIMESTAMP_MILLIS, "t"))))
                 .allMatch(condition -> PlainPlans.isPlain(new FilterNode(ID, TABLE, condition)));
@@ -86,6 +88,14 @@ final class PlainPlansTest {
                 .noneMatch(condition -> PlainPlans.isPlain(new FilterNode(ID, TABLE, condition)));
         assertThat(PlainPlans.isPlain(new FilterNode(ID, new LimitNode(ID, TABLE, 1, false), new IsNull(K))))
                 .isFalse();
+    }
+
+    /** The optimizer makes a list of equalities that are joined by OR, and a list with a NULL was true for NULL. */
+    @Test
+    void norIsAnEqualityWithWhatMayBeNull() {
+        Expression unknown = new Constant(BIGINT, null);
+        assertThat(List.of(unknown, new Cast(new Constant(INTEGER, null), BIGINT), call("abs", BIGINT, unknown)))
+                .noneMatch(value -> PlainPlans.isPlain(new FilterNode(ID, TABLE, call(EQUAL, BOOLEAN, K, value))));
     }
 
     private static Expression call(String name, Type result, Expression... arguments) {
