@@ -45,7 +45,7 @@ public final class Minimization {
     private static final String MOMENT = "_moment";
     private static final String PENDING = "_pending";
     private static final String GRADIENT = "_gradient";
-    private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\b");
+    private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\s*,");
 
     /**
      * The tables that one definition of version 0 makes.

@@ -121,6 +121,7 @@ final class StandardNetworkTest {
         everyIterationIsOneStepWithoutTransposes(options);
     }
 
+    /** So does one whose size is merely computed from {@code key_space}. */
     @Test
     void aDenseTableCountsTowardsTheClippedNormBesideAKeyedOneOfItsFamily() {
         var inputs = new ExtraInputs(List.of(new ExtraInputs.Keys(Optional.empty(), 10)), List.of());
@@ -128,7 +129,7 @@ final class StandardNetworkTest {
                 """
                 w[0][1] AS (random_blocks(key_space, 4, stream => 1)),
                 w[0][2] AS (random_blocks(4, 1, stream => 2)),
-                b[0] AS (zero_blocks(1, 1)),
+                b[0] AS (zero_blocks(key_space / 2000000000, 1)),
                 cost[i:1...] AS (mean(pow(matmul(matmul(keys[i][1], w[i-1][1]), w[i-1][2]) + b[i-1] - labels[i], 2)))
                 MINIMIZE cost[i] OVER w, b""",
                 new Signature(ROWS, FEATURES, 1, 0, Map.of("learning_rate", 0.1), inputs),
