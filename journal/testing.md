@@ -139,6 +139,10 @@ is only that nothing commits after a settling that succeeded. The new case deman
 `DifferentialTest` keeps its seeds and its check but draws other statements, so it is **wider, not the same**; what the old draws had found is kept in scripts. By reading, its verdict does not vary: rows are sorted, finite doubles are halves and sum exactly, the two zeros
 are printed alike and nothing divides by them, and each `LIMIT` and frame of rows is ordered by all that is used.
 
+The tests that changed with the exact numbering of copies were read by someone who had not written them. `RepetitionTest` went with the estimate that it tested, and its successor in `CourseOfTrainingTest` is **stricter**: it divides ten copies among 40,000 rows on real nodes,
+where thirty had only to be noticed. The known bug of large vectors looked at a query's text, and `SamplingTest` is **stricter**, since it measures what is read. The test of slices is **as strict**. The two on an older release's batches are now three that each test one link,
+and are **as strict** except that none of them plans a real query; that was [run by hand](bugs/equalities-with-a-null-passed-for-plain.md).
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

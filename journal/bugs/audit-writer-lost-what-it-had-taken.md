@@ -13,3 +13,5 @@
 **Fix.** Lines stay in the queue until they have been written, whatever is thrown.
 
 **Cost.** If memory runs out just after the write, those lines are written twice, as they may be after an error of the disk.
+
+**Second look.** Read: lines are only added at the queue's end, and only as many bytes as were written leave its front. Nothing was found.

@@ -14,3 +14,5 @@
 Such a backup was restored once, and had the version's weights. The test only looks for its files, which saves it a second cluster.
 
 **Cost.** None.
+
+**Second look.** Read: the record that is taken over brings its own files, later backups keep it in the same way, and a restore has a default for a copy group that is gone. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** Every model that is made now numbers all copies, so a copy's side follows from its values and its number alone. The estimate is gone. [What that takes](numbering-copies-of-large-vectors-runs-out-of-memory.md) depends on the other rows, but the result does not.
 
 **Cost.** Each job with a holdout counts the hashes of its rows, in place of the scan for the estimate. The encoding's `copies` has lost its third value, which no release stored.
+
+**Second look.** Read: a row in a bucket with a repeated one is numbered 0, which gives it the hash that it has without a number, so no side depends on another row. The runs are in [the file on the numbering](numbering-copies-of-large-vectors-runs-out-of-memory.md).

@@ -13,3 +13,5 @@
 **Fix.** Each definition is judged by itself. By reading, a comment cannot make a table count as keyed, and a keyed table that takes its shape from another table is refused with `clip_norm`, since its norm would pass over all keys.
 
 **Cost.** Such a model trains on to other bits than it would have. A job of it that runs across the upgrade [fails its check](job-across-an-upgrade-mixes-mended-rows.md) if a step was clipped. The standard network keeps its vectors in a family of their own, and is not affected.
+
+**Second look.** Comments and other spellings of `key_space` were read for, and one was run: [a size that is computed from it](size-computed-from-key-space-escaped-clipping.md) still escaped, and is mended.

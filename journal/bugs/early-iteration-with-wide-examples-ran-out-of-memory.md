@@ -13,3 +13,5 @@
 **Fix.** `EarlyIterations` also looks at a step in which one of those is larger than in the typical one, and counts one chunk of each buffer that holds slices of the batch.
 
 **Cost.** Such a job is refused if it does not fit with the micro-batch of the typical iteration, though a smaller one might have done.
+
+**Second look.** Read: both kinds of matrix are compared with the typical step. A step with more matrices, but none larger than the typical one's largest, is still not looked at; no failing program was tried.

@@ -13,3 +13,5 @@
 **Fix.** A full line turns away a client of the address that has most places. One from another address still waits its turn, behind at most the 48. In that run all clients shared one address, and for them [the bug is open](guesser-at-a-users-address-turns-her-away.md).
 
 **Cost.** None.
+
+**Second look.** Read: each place belongs to one address, the queues without groups choose as before, and no thread's speed decides the test. A guesser with as many addresses as the line has places can still turn a newcomer away.

@@ -14,3 +14,5 @@ The test fails without the fix.
 **Fix.** They pass over any other Java, and say so if they find no 25. A node still does not check its kernels' bits when it starts, so a fault in an update of Java 25 would show only in that test.
 
 **Cost.** Weft no longer starts where there is only a later Java.
+
+**Second look.** Read: both launchers share the one check, which passes over a later Java and goes on searching. Nothing was found.

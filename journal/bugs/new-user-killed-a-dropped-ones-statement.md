@@ -13,3 +13,5 @@
 **Fix.** `KillOwnQuery` refuses the statements that [her list of queries leaves out](new-user-saw-a-dropped-ones-statements.md), by the same rule. The other way to end a statement is to delete its address, which has a random part that only its sender knows.
 
 **Cost.** None.
+
+**Second look.** Read: the procedure and the list of queries share one rule, and it is applied before Trino's own check. Nothing was found.

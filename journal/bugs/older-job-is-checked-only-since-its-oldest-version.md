@@ -14,3 +14,5 @@
 Vectors that shared a hash are still found only by the iterations that are computed again.
 
 **Cost.** Such a job on a join, a group or a list fails although it was nearly always sound, and a new `TRAIN` must be given.
+
+**Second look.** Read: at least one interval is always computed again, and the rest depends on `PlainPlans`, which had [one gap](equalities-with-a-null-passed-for-plain.md). Merged vectors that occur in none of the checked batches still pass, as said above.

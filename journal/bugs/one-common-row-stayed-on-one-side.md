@@ -13,3 +13,5 @@
 **Fix.** Repeated rows are [found exactly](numbering-copies-of-large-vectors-runs-out-of-memory.md), so two copies are numbered as a million are. The test has ten, without an `id` and with one that is NULL.
 
 **Cost.** Each job with a holdout counts the hashes of its rows.
+
+**Second look.** The test fails if no copies are numbered. A source of one row 8,000 times was trained and judged, and an emptied one gave a clear error.

@@ -10,6 +10,8 @@
 
 **Cause.** A loan was made only from what no run held, so the overdraft came out of [what was set aside](job-held-the-memory-of-its-own-check.md), and the next check would fail the job.
 
-**Fix.** What has been set aside can always be lent. Runs and loans together still stay within the overdraft. The test was run only with the fix.
+**Fix.** What has been set aside can always be lent. Runs and loans together still stay within the overdraft. The test fails without the fix.
 
 **Cost.** None.
+
+**Second look.** Read: what runs can have is as before, and loans exceed neither what is free nor what was set aside, whichever is more. The fix was taken out, and the test failed.

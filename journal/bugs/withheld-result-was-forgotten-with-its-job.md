@@ -13,3 +13,5 @@
 **Fix.** The record of a model's tags also names the last result that was withheld. A result of an earlier release is still looked up through its job.
 
 **Cost.** That record gains the field `withheld`, whose absence means that none was recorded.
+
+**Second look.** Read for a failed job, `publish = false`, a later publication and a replaced model, whose tags are another record. Nothing was found; a result of an earlier release is still forgotten with its job.

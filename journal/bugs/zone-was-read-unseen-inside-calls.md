@@ -10,7 +10,9 @@
 
 **Cause.** [The check](input-of-predict-is-computed-in-the-clients-zone.md) knew casts, but these two are planned as calls. Of an aggregate it looked only at the columns that it names.
 
-**Fix.** Both calls count as casts of their first argument, and an aggregate's lambdas are followed. The three cases were seen on real nodes without the fix; the test was run only with it.
+**Fix.** Both calls count as casts of their first argument, and an aggregate's lambdas are followed. The three cases were seen on real nodes without the fix; the test fails without the part on casts.
 `greatest`, `least`, and `date_diff` in hours or smaller units no longer count as reading an instant's zone, since they had refused clients whose values were the same.
 
 **Cost.** None.
+
+**Second look.** Read, and the part on casts was taken out, whereupon the test failed at `TRY_CAST`. Nothing was found.

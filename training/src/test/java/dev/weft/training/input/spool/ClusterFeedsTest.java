@@ -295,16 +295,7 @@ final class ClusterFeedsTest {
     private void fit(Optional<String> id) {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
-                Optional.empty(),
-                id,
-                false,
-                false,
-                false,
-                false,
-                Map.of(),
-                InputOptions.NONE,
-                false,
-                Optional.empty());
+                Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, Optional.empty());
         spec = new FeedSpec(source, feeds.getFirst().fit(source, options).encoding(), 7, BATCH);
         table.scans = 0;
     }
