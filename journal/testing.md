@@ -126,7 +126,7 @@ it now lets the write fail with an `IOException`, which is a right answer, and s
 That reviewer changed `RowSinkTest`, which demanded that every format refuse a `json` value with a key twice. [That was a bug](bugs/unload-refused-json-that-a-cast-makes.md). It now demands the refusal of a value that is too large for text, and `UnloadTest` demands that the other comes back. **This change awaits review.**
 
 Two later changes were read by someone who had written neither. `RejoinRuleTest` is **as strict**: its statuses come from one builder, with the same values and assertions. `StoredCluster` now turns third copies off, which is **as strict**: none used to come
-within the minutes of `UpgradeTest`, whose assertions are unchanged. No test gives an older release's version its third copy.
+within the minutes of `UpgradeTest`, whose assertions are unchanged. No test gives an older release's version its third copy. The reviewer did so once with both old backups, and their scripts printed the same.
 
 The catalog's changed tests were read by someone who had not written them. `InterruptedCatchUpTest` had been deleted, rightly in that no real catch-up copies a log, but its replacement looked only at the catalog and was **weaker. It is repaired**: the test is back, breaks off a real catch-up
 in a cluster with a store, and reads the file. The test of three old disks is **as strict**: it fails on any stale answer as before, and ends when the doubt is logged rather than after 18 reads; the time after that has a test of its own.
