@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 385, 360 are fixed and 25 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 388, 365 are fixed and 23 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -94,12 +94,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Equal values were merged before a join's or a subquery's condition could tell them apart](equal-values-were-merged-before-a-condition.md) |  | fixed |
 | WRONG | [A join's condition was dropped when another made its two sides the same](equality-was-dropped-when-its-sides-became-the-same.md) |  | fixed |
 | WRONG | [A field of a row whose TRY_CAST failed had a value](field-of-a-failed-cast-had-a-value.md) |  | fixed |
+| WRONG | [The function format put the last moment of a day into the next](format-rounded-into-the-next-day.md) |  | fixed |
 | WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
 | WRONG | [A window's infinite range was wrong at an infinite key](infinite-range-missed-the-other-infinity.md) |  | fixed |
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
-| WRONG | [Several JSON functions round a fraction to a double's digits](json-fractions-are-read-as-doubles.md) |  | **open** |
+| WRONG | [Several JSON functions rounded a fraction to a double's digits](json-fractions-are-read-as-doubles.md) |  | fixed |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
-| WRONG | [Equal JSON objects differ if their keys come in another order](json-objects-are-compared-as-texts.md) |  | **open** |
+| WRONG | [Equal JSON objects differed if their keys came in another order](json-objects-are-compared-as-texts.md) |  | fixed |
 | WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
 | WRONG | [A quotient of decimals that was too large became another number](large-quotient-became-another-number.md) |  | fixed |
 | WRONG | [In a LEFT JOIN LATERAL, an outer column that the subquery repeated kept its value for a row without a match](lateral-join-repeated-an-outer-column-without-a-match.md) |  | fixed |
@@ -108,6 +109,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
 | WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
+| WRONG | [A named window was taken for a partition by the column of that name](named-window-was-taken-for-a-partition.md) |  | fixed |
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
 | WRONG | [A constant NaN took the branch for NaN in a simple CASE](nan-took-its-own-branch-of-a-case.md) |  | fixed |
 | WRONG | [Between precise timestamps with a zone, days and months were counted in UTC](precise-timestamps-counted-months-in-utc.md) |  | fixed |
@@ -138,6 +140,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A query that is stopped while it fills a shared cache fails those that wait for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | **open** |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
+| PROMISE | [A model's query was refused if it chose rows with ties that held a map](ties-over-maps-were-refused-in-a-source.md) |  | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
 | PROMISE | [TRY let the overflow of a cast or a division through](try-let-an-overflow-through.md) |  | fixed |
 | PROMISE | [unregister_table failed in the catalog of a service](unregistering-from-a-catalog-service-failed.md) |  | fixed |

@@ -13,3 +13,5 @@
 **Fix.** The rule skips maps, rows and JSON, and arrays of them. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** Such a text is parsed twice. A map that is made in this way has its keys sorted, as one from any other JSON has.
+
+**Second look.** The whole of `FullHeapTest`, one of whose casts now takes the other path, passed. The elements of `array(json)` [still differed from their equals](json-objects-are-compared-as-texts.md) in fractions and emoji.

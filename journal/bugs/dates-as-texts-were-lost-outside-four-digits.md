@@ -13,3 +13,5 @@
 **Fix.** Only `=` and `<>` give such a range. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `<`, `>` and `BETWEEN` on a text that is cast to a date skip no files by their statistics.
+
+**Second look.** By reading, the mend only takes a range away, which cannot lose a row.

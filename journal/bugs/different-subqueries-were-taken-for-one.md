@@ -13,3 +13,5 @@
 **Fix.** They are compared too. The comparison of each kind of node in Trino's expressions and queries was read for more such parts. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Each kind of node was searched for fields that its comparison leaves out, and about forty pairs of look-alikes were run. [Two more](named-window-was-taken-for-a-partition.md) got through.

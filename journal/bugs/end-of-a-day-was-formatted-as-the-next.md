@@ -13,3 +13,5 @@
 **Fix.** They cut the rest off, as `date` and `millisecond` do. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** The milliseconds that they print can be one less than before.
+
+**Second look.** It held before 1970 and for nanoseconds, as did `year`, `date` and `to_iso8601`. [`format`](format-rounded-into-the-next-day.md) had the same fault.

@@ -1,16 +1,16 @@
-# Several JSON functions round a fraction to a double's digits
+# Several JSON functions rounded a fraction to a double's digits
 
 - **Area:** sql
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `JsonValuesTest.aFractionKeepsAllItsDigits`
-- **Known issue:** `json_value`, `json_query`, `json_extract` and some casts of JSON keep only about 17 digits of a number that has a point. To keep all, cast the result of `json_extract_scalar` to a decimal.
+- **Test:** the script `answers/json.sql`
 
-**How it showed.** `json_value('[1.234567890123456789012]', 'lax $[0]' RETURNING decimal(22, 21))` is 1.234567890123456700000. `json_query`, `json_extract`, and the casts of JSON to text, to `bigint` and to arrays or maps of JSON round likewise. A whole number beyond a bigint is NULL in `json_value`.
+**How it showed.** `json_value('[1.234567890123456789012]', 'lax $[0]' RETURNING decimal(22, 21))` was 1.234567890123456700000. `json_query`, `json_table`, `json_extract`, and the casts of JSON to text, to whole numbers, to `variant` and to arrays or maps of JSON rounded likewise. A whole number beyond a bigint was NULL in `json_value`. These were seen in single statements; the script was not run without the fix.
 
 **Cause.** They read each number that has a point as a double.
 
-**Fix.** None was built. A parser that reads such numbers as decimals would mend `json_extract`. But Trino's conversion for `json_value` fails for a decimal with more places than digits, or with over 38 digits, so that needs a cure of its own.
+**Fix.** `json_extract` and the other parts of type `json` spell a fraction as `json_parse` does. Elsewhere a number that a double would change is read as a decimal, and a path returns and compares it as a `number`. All others are still doubles, so their results are as they were. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+A path's arithmetic and its methods, such as `floor()`, still work on doubles. So does a `variant`, beyond 38 digits.
 
-**Cost.** None.
+**Cost.** Each fraction is parsed twice. `json_extract` gives `1.50` and `1E+2` where it gave `1.5` and `100.0`. `RETURNING boolean` of a long fraction counts as an error, since a `number` has no such cast.

@@ -1,16 +1,16 @@
-# Equal JSON objects differ if their keys come in another order
+# Equal JSON objects differed if their keys came in another order
 
 - **Area:** sql
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Reproduction:** none
-- **Test:** `JsonValuesTest.objectsAreEqualInAnyOrderOfTheirKeys`
-- **Known issue:** JSON is compared by its text, and `json_extract`, `json_array_get` and the cast of a row do not sort an object's keys, so equal objects can differ. Pass such a value through `json_parse(json_format(...))` before you compare, join or group by it.
+- **Test:** the script `answers/json.sql`
 
-**How it showed.** `json_extract('[{"b": 1, "a": 2}]', '$[0]') = JSON '{"a": 2, "b": 1}'` is false. So it is with `json_array_get` of a text, and with a row that is cast to JSON.
+**How it showed.** `json_extract('[{"b": 1, "a": 2}]', '$[0]') = JSON '{"a": 2, "b": 1}'` was false. So it was with `json_array_get`, and with a row that is cast to JSON. The elements of `array(json)` spelled an emoji in another way than `json_parse` does. `json_array_get` also failed if it counted from the end to a null. These were seen in single statements; the script was not run without the fix.
 
-**Cause.** Trino compares JSON by its text, and counts on sorted keys. These three keep the keys in the order that they came in.
+**Cause.** Trino compares JSON by its text, and counts on sorted keys. These kept the keys in the order that they came in.
 
-**Fix.** None was tried. Sorting their keys would change the text that users get from them. Comparing by meaning would give JSON [twins](../equal-values.md), for which repeatable queries need an order of their own.
+**Fix.** They sort their keys, at every depth, and keep both members of a key that comes twice. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). To compare by meaning would have kept the texts, but would give JSON [twins](../equal-values.md), and parse it for each hash.
+As before, one number in two spellings, such as `1.5` and `1.50`, makes two values of JSON, and `json_array_get` returns a string without its quotes, as Trino's manual warns.
 
-**Cost.** None.
+**Cost.** `json_extract` holds the keys of an object that it returns: on the smallest heap a million passed, and eight million were refused. Users get these texts with their keys in another order. A value that was stored unsorted stays so, and no longer equals the expression that made it until it has passed through `json_parse(json_format(...))`.

@@ -13,3 +13,5 @@
 **Fix.** Both fail as other overflows do. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** An estimate in doubles for each division of wide decimals. It was not measured.
+
+**Second look.** By reading, a quotient that the estimate does not clear, also one by zero, takes the exact path.

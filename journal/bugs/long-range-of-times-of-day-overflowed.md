@@ -13,3 +13,5 @@
 **Fix.** An offset counts as a day at most. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** By reading, a day reaches every time of day, so nothing is lost by the cap.

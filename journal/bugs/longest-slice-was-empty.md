@@ -13,3 +13,5 @@
 **Fix.** The length is at most the array's. Huge arguments of `substr`, `element_at`, `split_part` and `trim_array` were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The greatest length from a negative start, and both extreme starts, gave the right slices when run.

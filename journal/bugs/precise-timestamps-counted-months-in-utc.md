@@ -13,3 +13,5 @@
 **Fix.** It calls the other function. About seventy functions, operators and casts of times were compared at three precisions, and agreed. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** By reading, it now takes the path of the coarser timestamps. Like Trino's own, it leaves out what is finer than milliseconds.

@@ -13,3 +13,5 @@
 **Fix.** The rows are sorted after the ties have been chosen. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** One more sort, of the rows that are kept.
+
+**Second look.** Twenty queries with offsets, unions, groups, windows, laterals and nested limits gave the right rows in order. But the new sort made [a model's query fail](ties-over-maps-were-refused-in-a-source.md) that had been accepted.

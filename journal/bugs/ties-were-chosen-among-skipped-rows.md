@@ -13,3 +13,5 @@
 **Fix.** A limit with ties stays above the offset. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** `OFFSET` with `WITH TIES` sorts all rows, where it kept only the first.
+
+**Second look.** An offset beside a limit with ties, and one around it, gave the right rows when run.

@@ -13,3 +13,5 @@
 **Fix.** The difference is right, and the others fail. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** `date_add`, and sums, products and quotients of the longest intervals of months, failed when run, and none wrapped round.

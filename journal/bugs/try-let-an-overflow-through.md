@@ -13,3 +13,5 @@
 **Fix.** `TRY` stays around any cast, and any function that can fail. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** A `TRY` that is not needed is kept more often.
+
+**Second look.** By reading, the mend only ever keeps a `TRY`. A product of tinyints, a remainder by zero and a subscript gave NULL when run.

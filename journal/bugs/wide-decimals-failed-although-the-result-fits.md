@@ -13,3 +13,5 @@
 **Fix.** Values beyond those bounds are computed with Java's own decimals, or directly. A comparison still fails, with a clear error, if no decimal type holds both of its sides. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** An estimate in doubles for each product of wide decimals. It was not measured.
+
+**Second look.** By reading, each exact path rounds once and checks the 38 digits. No fault was found.

@@ -87,3 +87,9 @@ FROM (VALUES TIMESTAMP '1969-12-31 23:59:59.999999', TIMESTAMP '2020-12-31 23:59
 SELECT array_join(slice(ARRAY[1, 2, 3], 2, 9223372036854775807), ' ') AS rest;
 > rest
 > 2 3
+
+-- Nor does format put the last moment of a day into the next.
+SELECT format('%tF', TIMESTAMP '2020-12-31 23:59:59.999999999999') AS plain, format('%tF', TIMESTAMP '2020-12-31 23:59:59.9999999995 UTC') AS zoned,
+    format('%tN', TIMESTAMP '2020-12-31 23:59:59.1234567894') AS nanos, format('%tT', TIME '23:59:59.999999999999') AS clock;
+> plain | zoned | nanos | clock
+> 2020-12-31 | 2020-12-31 | 123456789 | 23:59:59

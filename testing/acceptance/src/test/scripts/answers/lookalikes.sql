@@ -26,6 +26,13 @@ SELECT (SELECT max(a) FROM (SELECT 1 a, 2 b UNION CORRESPONDING SELECT 3 b, 4 a)
     (SELECT max(a) FROM (SELECT 1 a, 2 b UNION SELECT 3 b, 4 a)) AS by_place;
 > by_name | by_place
 > 4 | 3
+SELECT (SELECT max(n) FROM (SELECT count(*) OVER (a) AS n FROM pairs WINDOW a AS (PARTITION BY b))) AS over_a_window,
+    (SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY a) AS n FROM pairs WINDOW a AS (PARTITION BY b))) AS by_a_column;
+> over_a_window | by_a_column
+> 3 | 1
+SELECT CAST(CAST(ROW(a) AS row("ID" integer)) AS json) AS capital, CAST(CAST(ROW(a) AS row(id integer)) AS json) AS small FROM pairs WHERE a = 1;
+> capital | small
+> {"ID":1} | {"id":1}
 
 -- Those that are the same are still known to be.
 SELECT (SELECT count(*) FROM pairs JOIN pairs other USING (a)) + p.b AS grouped FROM pairs p

@@ -69,6 +69,14 @@ SELECT sensor, value FROM readings ORDER BY sensor OFFSET 1 LIMIT 1;
 SELECT count(*) AS tied FROM (SELECT * FROM readings ORDER BY sensor FETCH FIRST ROW WITH TIES);
 > tied
 > 3
+-- Rows that are all kept need no order, so they may hold maps, unless some are skipped afterwards.
+CREATE TABLE tagged AS SELECT sensor, MAP(ARRAY['id'], ARRAY[id]) AS tags FROM readings;
+> changed: 5
+SELECT sum(tags['id']) AS ids FROM (SELECT * FROM tagged ORDER BY sensor FETCH FIRST ROW WITH TIES);
+> ids
+> 6
+SELECT * FROM (SELECT * FROM tagged ORDER BY sensor FETCH FIRST ROW WITH TIES) OFFSET 1;
+> ERROR: A model's query cannot use OFFSET without ORDER BY: it picks other rows each time
 SELECT value, row_number() OVER by_sensor AS number, rank() OVER by_sensor AS rank, sum(value) OVER by_sensor AS total
 FROM readings WINDOW by_sensor AS (ORDER BY sensor) ORDER BY value;
 > value | number | rank | total

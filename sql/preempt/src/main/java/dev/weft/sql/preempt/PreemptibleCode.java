@@ -16,7 +16,8 @@ final class PreemptibleCode {
             "io.trino.sql.routine.",
             "io.trino.type.",
             "io.trino.util.",
-            "dev.weft.sql.models.matrix.");
+            "dev.weft.sql.models.matrix.",
+            "dev.weft.sql.trino.mend.SortedJson");
 
     /** Classes with these words in their names keep accounts or move pages, under locks that other threads need. */
     private static final List<String> BOOKKEEPING =

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
+import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_NANOSECOND;
 
 import dev.weft.sql.preempt.Checkpoint;
 import io.airlift.slice.Slice;
@@ -12,11 +13,16 @@ import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.LongTimestampWithTimeZone;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.type.BlockTypeOperators.BlockPositionHashCode;
 import io.trino.type.BlockTypeOperators.BlockPositionIsIdentical;
 import io.trino.type.LikePattern;
 import java.lang.invoke.MethodHandle;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZonedDateTime;
 import java.util.stream.IntStream;
 
 /** Mends functions and casts that give wrong values. */
@@ -64,6 +70,35 @@ public final class FunctionMends {
     @Mend("type/DateTimes.roundToEpochMillis")
     public static long millisToFormat(MethodHandle original, LongTimestampWithTimeZone timestamp) {
         return timestamp.getEpochMillis();
+    }
+
+    /** The function {@code format} rounds likewise, to nanoseconds. Nothing else calls these three. */
+    @Mend("type/DateTimes.toLocalDateTime")
+    public static LocalDateTime timestampToFormat(MethodHandle original, TimestampType type, Block block, int position)
+            throws Throwable {
+        LocalDateTime rounded = (LocalDateTime) original.invokeExact(type, block, position);
+        return type.isShort()
+                ? rounded
+                : rounded.minusNanos(nanosAdded(((LongTimestamp) type.getObject(block, position)).getPicosOfMicro()));
+    }
+
+    @Mend("type/DateTimes.toZonedDateTime")
+    public static ZonedDateTime instantToFormat(
+            MethodHandle original, TimestampWithTimeZoneType type, Block block, int position) throws Throwable {
+        ZonedDateTime rounded = (ZonedDateTime) original.invokeExact(type, block, position);
+        return type.isShort()
+                ? rounded
+                : rounded.minusNanos(
+                        nanosAdded(((LongTimestampWithTimeZone) type.getObject(block, position)).getPicosOfMilli()));
+    }
+
+    @Mend("operator/scalar/FormatFunction.toLocalTime")
+    public static LocalTime timeToFormat(MethodHandle original, long picos) {
+        return LocalTime.ofNanoOfDay(picos / PICOSECONDS_PER_NANOSECOND);
+    }
+
+    private static int nanosAdded(int picos) {
+        return picos % PICOSECONDS_PER_NANOSECOND < PICOSECONDS_PER_NANOSECOND / 2 ? 0 : 1;
     }
 
     /** The end of a slice would wrap round if its length is near the greatest bigint. */

@@ -44,6 +44,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ExpressionMends",
             "FunctionMends",
             "HeapMends",
+            "JsonMends",
             "PlanMends",
             "SyntaxMends",
             "WindowSums");
@@ -128,9 +129,13 @@ public final class MendingAgent implements ClassFileTransformer {
     /** Moves the code to a private method. The old name keeps its annotations, by which Trino finds its functions. */
     private static void replace(ClassBuilder builder, MethodModel method, Replacement replacement) {
         boolean isStatic = method.flags().has(AccessFlag.STATIC);
+        ClassModel owner = method.parent().orElseThrow();
+        DirectMethodHandleDesc.Kind staticKind = owner.flags().has(AccessFlag.INTERFACE)
+                ? DirectMethodHandleDesc.Kind.INTERFACE_STATIC
+                : DirectMethodHandleDesc.Kind.STATIC;
         DirectMethodHandleDesc original = MethodHandleDesc.ofMethod(
-                isStatic ? DirectMethodHandleDesc.Kind.STATIC : DirectMethodHandleDesc.Kind.VIRTUAL,
-                method.parent().orElseThrow().thisClass().asSymbol(),
+                isStatic ? staticKind : DirectMethodHandleDesc.Kind.VIRTUAL,
+                owner.thisClass().asSymbol(),
                 replacement.trinosMethod() + "$unmended",
                 method.methodTypeSymbol());
         builder.withMethod(

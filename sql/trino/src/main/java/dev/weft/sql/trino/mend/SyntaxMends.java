@@ -8,8 +8,11 @@ import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.RangeQuantifier;
+import io.trino.sql.tree.RowDataType;
+import io.trino.sql.tree.WindowSpecification;
 import io.trino.sql.tree.With;
 import java.lang.invoke.MethodHandle;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice. */
@@ -37,6 +40,13 @@ public final class SyntaxMends {
             case DoubleLiteral number -> number.getValue();
             case AnchorPattern anchor -> anchor.getType();
             case RangeQuantifier range -> range.getAtLeast().isPresent();
+            case WindowSpecification window -> window.getExistingWindowName().isPresent();
+            // A row's type has a name in small letters unless it was quoted, but the comparison takes it for capitals.
+            case RowDataType.Field field ->
+                field.getName()
+                        .map(name -> name.isDelimited()
+                                ? name.getValue()
+                                : name.getValue().toLowerCase(Locale.ENGLISH));
             default -> null;
         };
     }

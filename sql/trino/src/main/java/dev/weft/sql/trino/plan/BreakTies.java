@@ -50,7 +50,8 @@ record BreakTies() implements PlanOptimizer {
                         top.getCount(),
                         total(top.getOrderingScheme(), top),
                         top.getStep());
-            case SortNode sort ->
+            case SortNode sort
+            when !staysTied(sort) ->
                 new SortNode(sort.getId(), sort.getSource(), total(sort.getOrderingScheme(), sort), sort.isPartial());
             case LimitNode limit when !limit.isWithTies() && !isOrdered(limit) -> throw unordered("LIMIT");
             case OffsetNode offset when !isOrdered(offset) -> throw unordered("OFFSET");
@@ -102,11 +103,7 @@ record BreakTies() implements PlanOptimizer {
 
     /** Such a window needs no order, since its tied rows are the same. Without one it holds only their keys. */
     static boolean numbersCopies(WindowNode window) {
-        PlanNode source = window.getSource();
-        while (source instanceof ProjectNode project) {
-            source = project.getSource();
-        }
-        return source instanceof TableFunctionProcessorNode function
+        return belowProjections(window.getSource()) instanceof TableFunctionProcessorNode function
                 && function.getName().equals(KEYED_COPIES);
     }
 
@@ -130,10 +127,23 @@ record BreakTies() implements PlanOptimizer {
         return BY_POSITION.contains(name) || !BY_PEERS.contains(name) && countsRows && !whole;
     }
 
+    /** A limit with ties keeps all tied rows, so the sort that we put after it may leave those tied that have no order. */
+    private static boolean staysTied(SortNode sort) {
+        return belowProjections(sort.getSource()) instanceof LimitNode limit
+                && limit.getTiesResolvingScheme().equals(Optional.of(sort.getOrderingScheme()))
+                && !sort.getOutputSymbols().stream()
+                        .allMatch(column -> column.type().isOrderable());
+    }
+
+    private static PlanNode belowProjections(PlanNode node) {
+        return node instanceof ProjectNode project ? belowProjections(project.getSource()) : node;
+    }
+
     /** With no columns, as inside EXISTS, any rows are as good as any others. */
     private static boolean isOrdered(PlanNode node) {
         return switch (node) {
-            case SortNode _, TopNNode _ -> true;
+            case SortNode sort -> !staysTied(sort);
+            case TopNNode _ -> true;
             case LimitNode _, OffsetNode _, ProjectNode _ ->
                 node.getOutputSymbols().isEmpty() || isOrdered(node.getSources().getFirst());
             default -> false;

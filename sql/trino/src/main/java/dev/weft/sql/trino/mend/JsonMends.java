@@ -1,0 +1,266 @@
+package dev.weft.sql.trino.mend;
+
+import static io.airlift.slice.Slices.utf8Slice;
+import static io.trino.jsonpath.JsonInputErrorNode.JSON_ERROR;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.NumberType.NUMBER;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+import static io.trino.type.JsonType.JSON;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceOutput;
+import io.trino.jsonpath.ir.TypedValue;
+import io.trino.operator.scalar.JsonExtract;
+import io.trino.operator.scalar.JsonFunctions;
+import io.trino.operator.scalar.json.JsonInputConversionException;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.SqlRow;
+import io.trino.spi.type.Decimals;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.TrinoNumber;
+import io.trino.spi.type.Type;
+import io.trino.type.DoubleOperators;
+import io.trino.type.RealOperators;
+import io.trino.util.JsonCastException;
+import io.trino.util.JsonUtil.BlockBuilderAppender;
+import io.trino.util.JsonUtil.JsonGeneratorWriter;
+import java.io.IOException;
+import java.io.Reader;
+import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Values of JSON are compared by their texts, so all that makes one must sort its keys. And nothing may round its numbers. */
+public final class JsonMends {
+    private JsonMends() {}
+
+    @Mend("operator/scalar/JsonExtract$JsonValueJsonExtractor.extract")
+    public static Slice extract(MethodHandle original, Object extractor, JsonParser parser) throws Throwable {
+        return parser.hasCurrentToken() ? SortedJson.copyOf(parser) : (Slice) original.invoke(extractor, parser);
+    }
+
+    /** A string still comes without its quotes, as Trino's manual says. */
+    @Mend("operator/scalar/JsonFunctions.jsonArrayGet")
+    public static Slice element(MethodHandle original, Slice array, long index) throws Throwable {
+        // Trino fails at a null if it counts from the end.
+        long position =
+                index < 0 ? Objects.requireNonNullElse(JsonFunctions.jsonArrayLength(array), 0L) + index : index;
+        Slice unmended = position < 0 ? null : (Slice) original.invokeExact(array, position);
+        if (unmended == null) {
+            return null;
+        }
+        Slice element = JsonExtract.extract(
+                array,
+                new JsonExtract.ObjectFieldJsonExtractor<>(
+                        Long.toString(position), new JsonExtract.JsonValueJsonExtractor()));
+        return element == null || element.getByte(0) == '"' ? unmended : element;
+    }
+
+    /** The parts of type JSON in a cast to an array, a map or a row. */
+    @Mend("util/JsonUtil$BlockBuilderAppender.createBlockBuilderAppender")
+    public static BlockBuilderAppender readerOfParts(MethodHandle original, Type type) throws Throwable {
+        return type.equals(JSON)
+                ? (parser, parts) -> JSON.writeSlice(parts, SortedJson.copyOf(parser))
+                : (BlockBuilderAppender) original.invokeExact(type);
+    }
+
+    @Mend("operator/scalar/RowToJsonCast.toJsonObject")
+    public static Slice rowAsJson(
+            MethodHandle original, List<String> names, List<JsonGeneratorWriter> writers, SqlRow row)
+            throws IOException {
+        SliceOutput bytes = new DynamicSliceOutput(64);
+        try (JsonGenerator json = SortedJson.generator(bytes)) {
+            new RowWriter(names, writers).write(json, row);
+        }
+        return bytes.slice();
+    }
+
+    /** The rows inside what is cast to JSON. */
+    @Mend("util/JsonUtil$JsonGeneratorWriter.createJsonGeneratorWriter")
+    public static JsonGeneratorWriter writerOfParts(MethodHandle original, Type type) throws Throwable {
+        if (!(type instanceof RowType row)) {
+            return (JsonGeneratorWriter) original.invokeExact(type);
+        }
+        RowWriter writer = new RowWriter(
+                row.getFields().stream()
+                        .map(field -> field.getName().orElse(""))
+                        .toList(),
+                row.getFieldTypes().stream()
+                        .map(JsonGeneratorWriter::createJsonGeneratorWriter)
+                        .toList());
+        return (json, rows, position) -> {
+            if (rows.isNull(position)) {
+                json.writeNull();
+            } else {
+                writer.write(json, row.getObject(rows, position));
+            }
+        };
+    }
+
+    private record RowWriter(List<String> names, List<JsonGeneratorWriter> writers, List<Integer> order) {
+        RowWriter(List<String> names, List<JsonGeneratorWriter> writers) {
+            this(
+                    names,
+                    writers,
+                    IntStream.range(0, names.size())
+                            .boxed()
+                            .sorted(Comparator.comparing(names::get))
+                            .toList());
+        }
+
+        void write(JsonGenerator json, SqlRow row) throws IOException {
+            json.writeStartObject();
+            for (int field : order) {
+                json.writeFieldName(names.get(field));
+                writers.get(field).writeJsonValue(json, row.getRawFieldBlock(field), row.getRawIndex());
+            }
+            json.writeEndObject();
+        }
+    }
+
+    @Mend("util/JsonUtil.currentTokenAsVarchar")
+    public static Slice asText(MethodHandle original, JsonParser parser) throws Throwable {
+        return LongFraction.isAt(parser) ? utf8Slice(parser.getText()) : (Slice) original.invokeExact(parser);
+    }
+
+    /** Rounds a long fraction once, and lets Trino's method see whether that whole number fits. */
+    @Mend("util/JsonUtil.currentTokenAsBigint")
+    public static Long asBigint(MethodHandle original, JsonParser parser) throws Throwable {
+        if (!LongFraction.isAt(parser)) {
+            return (Long) original.invokeExact(parser);
+        }
+        BigInteger whole =
+                parser.getDecimalValue().setScale(0, RoundingMode.HALF_UP).toBigInteger();
+        if (whole.bitLength() >= Long.SIZE) {
+            throw new JsonCastException("Out of range for a whole number: " + parser.getText());
+        }
+        return (Long) original.invoke(new JsonParserDelegate(parser) {
+            @Override
+            public JsonToken currentToken() {
+                return JsonToken.VALUE_NUMBER_INT;
+            }
+
+            @Override
+            public long getLongValue() {
+                return whole.longValue();
+            }
+        });
+    }
+
+    @Mend("util/JsonUtil.currentTokenAsInteger")
+    public static Long asInteger(MethodHandle original, JsonParser parser) throws Throwable {
+        return asBigint(original, parser);
+    }
+
+    @Mend("util/JsonUtil.currentTokenAsSmallint")
+    public static Long asSmallint(MethodHandle original, JsonParser parser) throws Throwable {
+        return asBigint(original, parser);
+    }
+
+    @Mend("util/JsonUtil.currentTokenAsTinyint")
+    public static Long asTinyint(MethodHandle original, JsonParser parser) throws Throwable {
+        return asBigint(original, parser);
+    }
+
+    /** A variant holds a long fraction as a decimal, if that has room for it. */
+    @Mend("util/variant/JsonVariantWriter.planValue")
+    public static Object asVariant(MethodHandle original, JsonParser parser, JsonToken token, Object keys)
+            throws Throwable {
+        if (!LongFraction.isAt(parser)) {
+            return original.invoke(parser, token, keys);
+        }
+        BigDecimal written = new BigDecimal(parser.getText());
+        BigDecimal exact = written.setScale(Math.max(written.scale(), 0));
+        if (Math.max(exact.precision(), exact.scale()) > Decimals.MAX_PRECISION) {
+            return original.invoke(parser, token, keys);
+        }
+        JsonParser atDecimal = new JsonParserDelegate(parser) {
+            @Override
+            public NumberType getNumberType() {
+                return NumberType.BIG_DECIMAL;
+            }
+
+            @Override
+            public BigDecimal getDecimalValue() {
+                return exact;
+            }
+        };
+        return original.invoke(atDecimal, token, keys);
+    }
+
+    /** The input of {@code json_value}, {@code json_query} and their like. */
+    @Mend("operator/scalar/json/JsonInputFunctions.toJson")
+    public static JsonNode treeOfText(MethodHandle original, Reader text, boolean failOnError) throws IOException {
+        try {
+            return LongFraction.readTree(text);
+        } catch (JsonProcessingException e) {
+            if (failOnError) {
+                throw new JsonInputConversionException(e);
+            }
+            return JSON_ERROR;
+        }
+    }
+
+    /** A tree is held as a text between two operators. So is the mark of a malformed input, which is no JSON. */
+    @Mend("type/Json2016Type.getObject")
+    public static Object treeInBlock(MethodHandle original, Object type, Block texts, int position) throws Throwable {
+        if (texts.isNull(position)) {
+            return null;
+        }
+        Reader text = Reader.of(VARCHAR.getSlice(texts, position).toStringUtf8());
+        try {
+            return LongFraction.readTree(text);
+        } catch (JsonProcessingException _) {
+            return original.invoke(type, texts, position);
+        }
+    }
+
+    /** What a path returns or compares. */
+    @Mend("jsonpath/ir/SqlJsonLiteralConverter.getTypedValue")
+    public static Object valueOf(MethodHandle original, JsonNode item) throws Throwable {
+        return item instanceof LongFraction || (item.isBigInteger() && !item.canConvertToLong())
+                ? Optional.of(new TypedValue(NUMBER, TrinoNumber.from(item.decimalValue())))
+                : original.invoke(item);
+    }
+
+    /** Trino cannot compare such an exact number with a double or a real. */
+    @Mend("jsonpath/PathPredicateEvaluationVisitor.compare")
+    public static Boolean compare(MethodHandle original, Object visitor, Object test, TypedValue left, TypedValue right)
+            throws Throwable {
+        return (Boolean)
+                (left.getType().equals(NUMBER) || right.getType().equals(NUMBER)
+                        ? original.invoke(visitor, test, exactly(left), exactly(right))
+                        : original.invoke(visitor, test, left, right));
+    }
+
+    private static TypedValue exactly(TypedValue value) {
+        return switch (value.getType()) {
+            case DoubleType _ -> new TypedValue(NUMBER, DoubleOperators.castToNumber(value.getDoubleValue()));
+            case RealType _ -> new TypedValue(NUMBER, RealOperators.castToNumber(value.getLongValue()));
+            default -> value;
+        };
+    }
+
+    /** What a path computes with. Its arithmetic on fractions is that of doubles, however many digits they have. */
+    @Mend("jsonpath/ir/SqlJsonLiteralConverter.getNumericTypedValue")
+    public static Object operandOf(MethodHandle original, JsonNode item) throws Throwable {
+        return item instanceof LongFraction
+                ? Optional.of(new TypedValue(DOUBLE, item.doubleValue()))
+                : original.invoke(item);
+    }
+}

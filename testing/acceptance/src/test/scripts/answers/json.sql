@@ -1,0 +1,57 @@
+-- Equal objects are equal, in whatever order their keys came.
+CREATE TABLE texts AS SELECT '[{"b": [{"z": "😀", "y": 1e2}], "a": 1.50}]' AS text;
+> changed: 1
+SELECT json_extract(text, '$[0]') = parsed AS extracted, json_array_get(text, 0) = parsed AS first, json_array_get(text, -1) = parsed AS last,
+    CAST(json_parse(text) AS array(json))[1] = parsed AS element
+FROM texts, (VALUES JSON '{"a": 1.50, "b": [{"y": 1e2, "z": "😀"}]}') x(parsed);
+> extracted | first | last | element
+> true | true | true | true
+SELECT CAST(CAST(ROW(1, ARRAY[ROW(2, 3), NULL]) AS row(b integer, a array(row(z integer, y integer)))) AS json) AS of_a_row;
+> of_a_row
+> {"a":[{"y":3,"z":2},null],"b":1}
+SELECT count(DISTINCT json_extract(text, '$')) AS kinds FROM (VALUES '{"a": 1, "b": 2}', '{"b": 2, "a": 1}') x(text);
+> kinds
+> 1
+
+-- No member is lost, what is cut short is NULL, and a part stays equal to what it was made of.
+SELECT CAST(ROW(2, 1) AS json) AS unnamed, json_extract('{"b": 2, "a": 3, "b": 1}', '$') AS twice, json_extract('[{"b": 1, "a":', '$[0]') AS cut,
+    json_extract(CAST(ARRAY[1e10] AS json), '$[0]') = CAST(1e10 AS json) AS of_a_double;
+> unnamed | twice | cut | of_a_double
+> {"":2,"":1} | {"a":3,"b":2,"b":1} | NULL | true
+SELECT json_array_get('[1, null]', -1) AS at_null, json_array_get('[1, null]', -2) AS first, json_array_get('[1, null]', -3) AS before,
+    json_array_get('{"0": 1}', 0) AS of_an_object, json_array_get('["[a"]', 0) AS string;
+> at_null | first | before | of_an_object | string
+> NULL | 1 | NULL | NULL | [a
+
+-- An object that is longer than any buffer is sorted too.
+SELECT json_extract(text, '$') = json_parse(text) AS equal
+FROM (SELECT '{' || array_join(transform(sequence(5000, 1), n -> format('"%d": {"é": %d, "a": []}', n, n)), ', ') || '}' AS text);
+> equal
+> true
+
+-- A fraction keeps all its digits.
+CREATE TABLE fractions AS SELECT '[1.234567890123456789012]' AS text;
+> changed: 1
+SELECT json_value(text, 'lax $[0]' RETURNING decimal(22, 21)) AS value, json_query(text, 'lax $') AS query, json_extract(text, '$[0]') AS extracted
+FROM fractions;
+> value | query | extracted
+> 1.234567890123456789012 | [1.234567890123456789012] | 1.234567890123456789012
+SELECT CAST(json_parse(text) AS array(varchar))[1] AS as_text, CAST(CAST(json_parse(text) AS variant) AS json) AS by_a_variant, cell
+FROM fractions, JSON_TABLE(text, 'lax $[*]' COLUMNS (cell decimal(22, 21) PATH 'lax $'));
+> as_text | by_a_variant | cell
+> 1.234567890123456789012 | [1.234567890123456789012] | 1.234567890123456789012
+SELECT text, TRY_CAST(json_parse(text) AS bigint) AS big, TRY_CAST(json_parse(text) AS tinyint) AS tiny, json_value(text, 'lax $' RETURNING bigint) AS value
+FROM (VALUES '0.49999999999999999999', '1.2345678901234567e18', '1.5', '1e999999999', '9007199254740993.0', '9223372036854775807.5') x(text) ORDER BY text;
+> text | big | tiny | value
+> 0.49999999999999999999 | 0 | 0 | 0
+> 1.2345678901234567e18 | 1234567890123456700 | NULL | 1234567890123456700
+> 1.5 | 2 | 2 | 2
+> 1e999999999 | NULL | NULL | NULL
+> 9007199254740993.0 | 9007199254740993 | NULL | 9007199254740993
+> 9223372036854775807.5 | NULL | NULL | NULL
+
+-- A path compares such numbers with all others, and computes with doubles.
+SELECT json_query('[0.1, 0.10000000000000000001, 1, 123456789012345678901]', 'lax $[*]?(@ > $[0])' WITH ARRAY WRAPPER) AS greater,
+    json_value('123456789012345678901', 'lax $') AS whole, json_value('1.500000000000000000001', 'lax $ * 2') AS doubled, json_value('[1', 'lax $') AS cut;
+> greater | whole | doubled | cut
+> [0.10000000000000000001,1,123456789012345678901] | 123456789012345678901 | 3.0E0 | NULL
