@@ -14,4 +14,4 @@
 
 **Cost.** Such a job is refused if it does not fit with the micro-batch of the typical iteration, though a smaller one might have done.
 
-**Second look.** Read: both kinds of matrix are compared with the typical step. A step with more matrices, but none larger than the typical one's largest, is still not looked at; no failing program was tried.
+**Second look.** Read: both kinds of matrix are compared with the typical step. A step that only has more matrices is left to spilling. Nothing was found.

@@ -5,7 +5,7 @@
 - **State:** open
 - **Reproduction:** none
 - **Test:** `CredentialsTest.aUserGetsInBesideAGuesserAtHerAddressWhoConnectsAnewForEachGuess`, `CredentialsTest.norDoTheyAtTheGuessersOwn`
-- **Known issue:** While someone floods a gateway with wrong passwords, for her or for many other users, from a user's own address, as behind one load balancer, her new connections may get HTTP 503. Open connections and other addresses are not affected; limit the rate of connections at the balancer.
+- **Known issue:** While someone floods a gateway with wrong passwords, for her or for many other users, from a user's own address, as behind one load balancer, her new connections may get HTTP 503. Open connections are not affected, nor are other addresses unless the flood comes from dozens of them; limit the rate of connections at the balancer.
 
 **How it showed.** It is the cost of [slowing every guess](guesses-skipped-the-hash.md). A guesser who connects anew for each guess fills the line, and her right password gets 503 as his wrong ones do. So does her first sign-in beside guesses at [many other names](guesses-at-many-names-turned-away-other-addresses.md), which is probably what a run with hostile clients met three times.
 

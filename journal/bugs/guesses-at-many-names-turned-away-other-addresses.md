@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Second look.** Read: each place belongs to one address, the queues without groups choose as before, and no thread's speed decides the test. A guesser with as many addresses as the line has places can still turn a newcomer away.
+**Second look.** Read: each place belongs to one address, the queues without groups choose as before, and no thread's speed decides the test. A guesser with as many addresses as the line has places can still turn a newcomer away, which belongs to the open bug.
