@@ -18,4 +18,4 @@ A first try found the hashes with a `GROUP BY`, and trusted it to spill. On thos
 **Cost.** A job with a holdout scans its source for hashes, and sends them between the nodes. That takes one scan for up to a million different rows for each gigabyte of the nodes' memory, and more beyond; with an `id` only the held-out rows count.
 If any row repeats, each of the job's scans reads the source at least twice, though few of its vectors. Rows that repeat are digested and sent one by one, which is slower than grouping them was where they are narrow.
 
-**Second look.** Run on rows with NULL, NaN, -0, maps in two orders and instants in two zones, computed and stored in two orders, with and without an `id`: the weights and losses agreed. Nine million rows, one of them a million times, were searched in two ranges and numbered in two parts, and their loss was what SQL computes. The two new functions refuse a caller without a running scan's random id, and return only what is made of the caller's own rows. A source with repeated rows and a column named `$hash` or `$copy` fails with an error that names the column.
+**Second look.** Run on rows with NULL, NaN, -0, maps in two orders and instants in two zones, computed and stored in two orders, with and without an `id`: the weights and losses agreed, on two nodes and on four. So they did for 400,000 rows when a node was killed during the numbering. Nine million rows, one of them a million times, were searched in two ranges and numbered in two parts, and their loss was what SQL computes. The two new functions refuse a caller without a running scan's random id, and return only what is made of the caller's own rows. A source with repeated rows and a column named `$hash` or `$copy` fails with an error that names the column.
