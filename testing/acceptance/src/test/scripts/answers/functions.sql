@@ -93,3 +93,22 @@ SELECT format('%tF', TIMESTAMP '2020-12-31 23:59:59.999999999999') AS plain, for
     format('%tN', TIMESTAMP '2020-12-31 23:59:59.1234567894') AS nanos, format('%tT', TIME '23:59:59.999999999999') AS clock;
 > plain | zoned | nanos | clock
 > 2020-12-31 | 2020-12-31 | 123456789 | 23:59:59
+
+-- A part of any length ends with its value.
+SELECT substr('abc', -2, 2147483647) AS text, length(substr(CAST('ab' AS char(4)), -3, 2147483647)) AS padded,
+    to_hex(substr(X'0A0B0C', 2, 2147483647)) AS bytes;
+> text | padded | bytes
+> bc | 3 | 0B0C
+
+-- A sequence of timestamps stays within its ends, however precise they are.
+SELECT cardinality(sequence(TIMESTAMP '2020-01-01 00:00:00.000900', TIMESTAMP '2020-03-01 00:00:00.000100', INTERVAL '1' MONTH)) AS months,
+    cardinality(sequence(TIMESTAMP '2020-03-01 00:00:00.0000001', TIMESTAMP '2020-01-01 00:00:00.0000009', INTERVAL '-1' MONTH)) AS back,
+    cardinality(sequence(TIMESTAMP '2020-01-01 00:00:00.0000009', TIMESTAMP '2020-01-03 00:00:00.0000001', INTERVAL '1' DAY)) AS days,
+    cardinality(sequence(TIMESTAMP '2020-01-01 00:00:00.0000009', TIMESTAMP '2020-01-03 00:00:00.0000009', INTERVAL '1' DAY)) AS to_the_end;
+> months | back | days | to_the_end
+> 2 | 2 | 2 | 3
+
+-- NaN is no time.
+SELECT TRY(from_unixtime(nan())) AS plain, TRY(from_unixtime(nan(), 'UTC')) AS zoned, TRY(from_unixtime(nan(), 1, 0)) AS shifted;
+> plain | zoned | shifted
+> NULL | NULL | NULL

@@ -8,7 +8,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.math.LongMath;
+import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.LongTimestampWithTimeZone;
@@ -28,7 +31,7 @@ import java.util.Optional;
  * Mends the rules that turn a comparison of a time's year, day or other period into a range of the time itself. Near
  * the ends of a type the range does not fit in it, and they fail or wrap round. So they get only constants that are
  * far from the ends of every type. One that has yet to be computed comes again when it has been. Also mends the
- * arithmetic of timestamps and intervals at those ends.
+ * arithmetic of timestamps and intervals at those ends, and functions that make timestamps.
  */
 public final class CalendarMends {
     /** The narrowest type, a timestamp with a zone, reaches about 71,000 years to either side of 1970. */
@@ -120,6 +123,58 @@ public final class CalendarMends {
         long quotient = (long) original.invokeExact(millis, divisor);
         checkInterval(millis / divisor);
         return quotient;
+    }
+
+    /** The steps are counted in milliseconds or microseconds, so the last can lie just beyond the end. */
+    @Mend("operator/scalar/timestamp/SequenceIntervalYearToMonth.sequence")
+    public static Block months(MethodHandle original, long start, long end, long step) throws Throwable {
+        Block steps = (Block) original.invokeExact(start, end, step);
+        long last = TimestampType.TIMESTAMP_MICROS.getLong(steps, steps.getPositionCount() - 1);
+        return withoutOvershoot(steps, Long.compare(last, end), step);
+    }
+
+    @Mend("operator/scalar/timestamp/SequenceIntervalYearToMonth.sequence")
+    public static Block months(
+            MethodHandle original, ConnectorSession session, LongTimestamp start, LongTimestamp end, long step)
+            throws Throwable {
+        return days(original.bindTo(session), start, end, step);
+    }
+
+    @Mend("operator/scalar/timestamp/SequenceIntervalDayToSecond.sequence")
+    public static Block days(MethodHandle original, LongTimestamp start, LongTimestamp end, long step)
+            throws Throwable {
+        Block steps = (Block) original.invokeExact(start, end, step);
+        var last = (LongTimestamp) TimestampType.TIMESTAMP_PICOS.getObject(steps, steps.getPositionCount() - 1);
+        return withoutOvershoot(steps, last.compareTo(end), step);
+    }
+
+    private static Block withoutOvershoot(Block steps, int lastAgainstEnd, long step) {
+        return Integer.signum(lastAgainstEnd) * Long.signum(step) > 0
+                ? steps.getRegion(0, steps.getPositionCount() - 1)
+                : steps;
+    }
+
+    /** NaN would be the first moment of 1970. */
+    @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
+    public static long fromUnixTime(MethodHandle original, ConnectorSession session, double seconds) throws Throwable {
+        return (long) original.invokeExact(session, notNaN(seconds));
+    }
+
+    @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
+    public static long fromUnixTime(MethodHandle original, double seconds, long hours, long minutes) throws Throwable {
+        return (long) original.invokeExact(notNaN(seconds), hours, minutes);
+    }
+
+    @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
+    public static long fromUnixTime(MethodHandle original, double seconds, Slice zone) throws Throwable {
+        return (long) original.invokeExact(notNaN(seconds), zone);
+    }
+
+    private static double notNaN(double seconds) {
+        if (Double.isNaN(seconds)) {
+            throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "NaN is no time");
+        }
+        return seconds;
     }
 
     private static void checkInterval(double millis) {

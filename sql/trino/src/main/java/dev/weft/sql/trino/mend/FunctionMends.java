@@ -107,6 +107,17 @@ public final class FunctionMends {
         return (Block) original.invokeExact(type, array, from, Math.min(length, array.getPositionCount()));
     }
 
+    /** So would that of a part of a text or of a binary value. */
+    @Mend("operator/scalar/StringFunctions.substring")
+    public static Slice partOfText(MethodHandle original, Slice text, long from, long length) throws Throwable {
+        return (Slice) original.invokeExact(text, from, Math.min(length, text.length()));
+    }
+
+    @Mend("operator/scalar/VarbinaryFunctions.substr")
+    public static Slice partOfBytes(MethodHandle original, Slice bytes, long from, long length) throws Throwable {
+        return partOfText(original, bytes, from, length);
+    }
+
     /** With nothing to take away, the function would keep the duplicates. */
     @Mend("operator/scalar/ArrayExceptFunction.except")
     public static Block arrayExcept(

@@ -1,0 +1,15 @@
+# A part of a text failed if its length was near the greatest integer
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** `substr('abc', -2, 2147483647)` failed with "out of bounds", and so did `substr` of a binary value. The script was not run without the fix.
+
+**Cause.** Trino adds the start and the length in 32 bits.
+
+**Fix.** The length is at most the value's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A sequence of precise timestamps went beyond its end
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** The months from `2020-01-01 00:00:00.000900` to `2020-03-01 00:00:00.000100` included March. So it was with days, for ends that differ only in nanoseconds. The script was not run without the fix.
+
+**Cause.** Trino counts the months in milliseconds, and the days in microseconds.
+
+**Fix.** A last step beyond the end is left out. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). `date_diff` itself is left as Trino defines it: it compares the two timestamps' milliseconds.
+
+**Cost.** None.
