@@ -23,7 +23,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
 | LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
 | LOSS | [The folder of the catalog's log was not synced after a segment or a term was saved](log-folder-was-not-synced.md) |  | fixed |
-| LOSS | [Gateways that were catching up forgot the commits of which they had been told, when their leader restarted](new-leader-made-gateways-forget-known-commits.md) |  | fixed |
+| LOSS | [Gateways that were catching up from a restarted leader knew of no commit, and could go on without any](new-leader-made-gateways-forget-known-commits.md) |  | fixed |
 | LOSS | [After a single gateway was put back to an old disk, what it confirmed afterwards was lost too](old-disk-of-the-only-gateway-went-unnoticed.md) | B17 | fixed |
 | LOSS | [Old disks under most of several gateways went unnoticed, although a running worker knew better](old-disks-under-most-gateways-go-unnoticed.md) |  | fixed |
 | LOSS | [A whole catalog on one gateway made another go back to its damaged log, and the recovery went on from that stump](older-catalog-sent-a-gateway-back-to-its-stump.md) |  | fixed |

@@ -15,3 +15,5 @@
 `CatalogRecoveryTest.gatewaysThatWereToldOfCommitsDoNotGoOnWithoutThem` failed once among those runs, just after two such lines. By reading, that is the cause: a replica that has been started again tells its followers of no commit until it has made one. With the fix, the line did not appear in eight minutes of such runs, and that test passed 92 times.
 
 **Cost.** None.
+
+**Second look.** By reading, no request goes out unsynced. The restarted leader's silence was [a bug of its own](new-leader-made-gateways-forget-known-commits.md), which was forced and mended.

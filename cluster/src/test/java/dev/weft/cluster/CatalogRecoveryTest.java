@@ -208,8 +208,9 @@ final class CatalogRecoveryTest {
         assertThatTheLossOfTheFirstDiskNeedsTheOperator("a majority of the gateways have lost their disks");
     }
 
-    @Test
-    void gatewaysThatWereToldOfCommitsDoNotGoOnWithoutThem() throws IOException {
+    @ParameterizedTest(name = "the leader has restarted: {0}")
+    @ValueSource(booleans = {false, true})
+    void gatewaysThatWereToldOfCommitsDoNotGoOnWithoutThem(boolean leaderRestarts) throws IOException {
         start(3, 0);
         cluster.stop(2);
         cluster.backUp(2);
@@ -218,6 +219,10 @@ final class CatalogRecoveryTest {
         makeAHistoryOfSeveralMessages();
         cluster.stop(2);
         cluster.restore(2);
+        if (leaderRestarts) {
+            cluster.stop(0);
+            cluster.launch(0);
+        }
         sendAllButItsEndTo(1, 2);
 
         assertThatTheLossOfTheFirstDiskNeedsTheOperator("none of them has every confirmed change");

@@ -77,7 +77,7 @@ final class CatchUp {
         if (isUnfinished(last)) {
             if (!goal.reaches(abreast)) {
                 if (abreast.index() < goal.index()) {
-                    // A leader that has restarted knows of no commit until it has made one.
+                    // A new leader may know of fewer commits than the one before it did.
                     folder.giveUpGoal();
                     givenUp = folder.givenUpGoal();
                 }

@@ -141,7 +141,7 @@ final class Replica implements AutoCloseable {
         this.quorumCaller = quorumCaller;
         this.doubt = folder.doubt();
         this.catchUp = new CatchUp(folder);
-        transport = new RatisTransport(quorumCaller, self, this::mayStand, gate::termFloor, this::commitIndex);
+        transport = new RatisTransport(quorumCaller, self, this::mayStand, gate::termFloor, this::lastKnownCommit);
         machine = new CatalogMachine(folder, mark, this::commitIndex, onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);
@@ -167,6 +167,13 @@ final class Replica implements AutoCloseable {
 
     private long commitIndex() {
         return raftLog == null ? RaftLog.INVALID_LOG_INDEX : raftLog.getLastCommittedIndex();
+    }
+
+    /** After a restart Ratis knows of no commit until the next, but the mark does, unless a recovery has come between. */
+    private long lastKnownCommit() {
+        LogPosition confirmed = machine.confirmed();
+        boolean sameLineage = Lineage.startOf(term()) <= confirmed.term();
+        return sameLineage ? Math.max(commitIndex(), confirmed.index()) : commitIndex();
     }
 
     VoterGate gate() {
