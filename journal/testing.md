@@ -143,6 +143,9 @@ The tests that changed with the exact numbering of copies were read by someone w
 where thirty had only to be noticed. The known bug of large vectors looked at a query's text, and `SamplingTest` is **stricter**, since it measures what is read. The test of slices is **as strict**. The two on an older release's batches are now three that each test one link,
 and are **as strict** except that none of them plans a real query; that was [run by hand](bugs/equalities-with-a-null-passed-for-plain.md).
 
+The planted bug `changed-source` [was missed](promise-checks.md#the-planted-bugs), because its `UPDATE` has no client, and a write now commits only while its client listens. The patch gained a hunk that lets such a write through.
+Someone who had not written that found it **as strict**: the planted write, the promise and the run are the same.
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.
@@ -245,4 +248,28 @@ The disks grew by 0.91 MB a minute, which appends and the audit log explain. Tha
 **The heap has since been held level,** and [the bug's file](bugs/resident-memory-creeps-through-a-night.md) has two shorter nights with that change. One of them had no faults, so that we could watch **a worker**. Its heap found its size in the first ten minutes.
 In the three quarters of an hour, the medians of its resident memory were 1,320, 1,383 and 1,395 MB, so it gained 0.8 MB a minute at the end. About half of that was compiled code and classes. Its threads stayed between 119 and 127 after the first minute, and its open files between 301 and 312.
 
-An attempt to time `desk` and the lookups against ad0d0f4c gave no figures: all six runs met the limit of 260 s that we had set for each.
+## What the fixes cost
+
+ad0d0f4c and a77b0936 ran in turn, three times each, on eight cores of an otherwise idle AMD EPYC. Both benchmarks were shorter than their defaults, and `desk` had a smaller table.
+An earlier attempt gave no figures: it ran both in one command, and all six runs met the limit of 260 s that we had set for each.
+
+    taskset -c 0-7 ./weft bench desk --seed 31 --seconds 60 --megabytes 40
+    taskset -c 0-7 ./weft bench analysts --seed 12 --seconds 60
+
+| Median (range) | ad0d0f4c | a77b0936 | Ratio |
+|---|--:|--:|--:|
+| `desk`, samples a second over the whole statement | 1,490 (1,474 to 1,532) | 1,316 (1,260 to 1,325) | **0.88** |
+| `desk`, steady | 1,732 (1,634 to 1,813) | 1,491 (1,468 to 1,539) | **0.86** |
+| `desk`, seconds of arithmetic in an iteration | 1.76 (1.76 to 1.87) | 2.04 (1.95 to 2.09) | **1.16** |
+| The peak, measured before each run of `desk`, in GFLOP/s | 683 (629 to 713) | 682 (669 to 701) | 1.00 |
+| Lookups without training: p50, ms | 42 (39 to 43) | 42 (42 to 46) | 1.00 |
+| Their p99 | 714 (669 to 825) | 773 (687 to 783) | 1.08 |
+| Lookups beside training: p50, ms | 42 (41 to 51) | 46 (45 to 46) | 1.10 |
+| Their p99 | 957 (833 to 1,420) | 1,514 (1,073 to 1,524) | 1.58 |
+| The analysts' training job alone, samples a second | 5,254 (4,836 to 5,321) | 4,441 (4,143 to 4,695) | **0.85** |
+| The same beside the analysts | 4,177 (3,381 to 4,336) | 3,867 (3,708 to 4,245) | 0.93 |
+
+**Training is 12 to 15% slower.** Where a ratio is bold, the ranges do not overlap. Most of the loss is in the arithmetic. [Safepoints in counted loops](bugs/one-function-froze-the-node.md) cost up to 4% when
+the products were timed alone; whether they also explain the rest was not traced.
+
+The lookups' ranges overlap. But beside training, all three new runs missed the target of 1 s for the p99, where one old run did. No answer was wrong. In one run of ad0d0f4c, eight appends failed and were told to retry.
