@@ -212,3 +212,20 @@ Each seed ran once in each of training's two kinds. The aim was 10,000 schedules
 **That failure was the simulator's.** A `ProgressWatch` is a scoped value, which all strands of a schedule share. Since [writers of files tell their watch of progress](bugs/stop-gave-up-a-slow-save.md),
 a save on one node could stamp a gateway's watch with its own node's clock, and the gateway then saw a standstill. `Taps` now keeps each strand's watch apart, and the seed passes. The referee, the faults and the seeds are unchanged.
 A second reader [found it as strict](testing.md#changes-to-fault-tests).
+
+## Ten thousand more of each
+
+Each seed was new and ran once, in batches. Training's seeds ran in both of its kinds.
+
+    mvn compile surefire:test -pl testing/simulation -am -Dtest='TrainingSimulationTest#keeps*' -Dsimulation.seed=FIRST -Dsimulation.schedules=500
+    mvn compile surefire:test -pl testing/simulation -am -Dtest='StoreSimulationTest#loses*' -Dsimulation.seed=FIRST -Dsimulation.schedules=1000
+
+| Simulation | Code | Seeds | Schedules | Failed |
+|---|---|---|--:|---|
+| Training | a77b0936 | 5100000 to 5101999 | 4,000 | One, seed 5100797 with tags |
+| | 26a89fe2 | 5102000 to 5104999 | 6,000 | None |
+| The store | a77b0936 | 9100000 to 9103999 | 4,000 | None |
+| | 26a89fe2 | 9104000 to 9109999 | 6,000 | None |
+
+**That failure was the system's:** [a pause of the leader made a stopped job end unpublished](bugs/paused-leader-withheld-a-stopped-job.md). It is fixed in 26a89fe2, where the seed passes. The simulation is unchanged.
+Training's schedules had about 83,000 faults and 802,000 committed versions. The store's had 249,415 faults, 509,034 committed writes and 3,990,699 verified reads.
