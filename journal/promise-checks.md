@@ -99,3 +99,58 @@ A run of the suite on 4af8a2e4 was stopped after half an hour, at a load of 250 
 Of the outside check's 162 reproductions, 55 were run again while this batch was made, each beside the fix nearest to it. All of those held, six of them only at a second try, after their ports had been taken.
 
 On a77b0936 all 162 reproductions ran once, 14 at a time. 161 hold, none is undecided, and H4, [a restart while a gateway is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md), is broken.
+
+## The long checks
+
+[10,000 new schedules](simulation.md#ten-thousand-more-of-each) of each simulation found one bug, and [the benchmarks](testing.md#what-the-fixes-cost) say what the fixes cost.
+
+### The planted bugs
+
+`testing/faults/planted/run` ran once on a77b0936, with its seed, 1, on six cores that other work also used (a load average of 35 to 250 in all). **It caught seven of the eight.**
+
+| Planted bug | Outcome | Other rules that it broke |
+|---|---|---|
+| `changed-source` | **Missed** | `SAME_BITS` and `RECOVERS`, since the first `CREATE MODEL` never ended |
+| `doubled-firing` | Caught by `FIRES_ONCE` | |
+| `doubled-update` | Caught by `SAME_BITS` | `RECOVERS` and `SPACE_RETURNS`: with this bug the scheduled model could not commit past version 27 |
+| `false-refusal` | Caught by `REFUSALS_CHANGE_NOTHING` | `RECOVERS` and `SPACE_RETURNS`, see below |
+| `no-fencing` | Caught by `NO_MINORITY_COMMIT` | |
+| `one-copy` | Caught by `TWO_COPIES` | |
+| `short-patience` | Caught by `STOPS_ALIKE` | `SAME_BITS`, `FIRES_ONCE` |
+| `stale-read` | Caught by `NEVER_BACKWARDS` | `LOOKUPS_FRESH` |
+
+**The miss was the patch's.** A thread dump showed its `UPDATE` waiting for a client to listen, as every commit now does, and an internal query has none. The system itself sends only reads in that way.
+With [the mended patch](testing.md#changes-to-fault-tests), `testing/faults/planted/run changed-source` caught the bug by `SOURCE_UNCHANGED`, in one run on 26a89fe2.
+
+Under `false-refusal` the scheduled model did not reach its early stop in the three minutes that the checker allows, and so its files stayed. The planted bug does not explain that.
+The cores were starved, attempts were opened again and again even before the first fault, and the model was still gaining versions. We put it down to the load, and did not trace it further.
+
+### 28 nodes, under the analysts' load
+
+Three dedicated gateways and 25 workers ran on twelve cores, at a load average of about 200 in all. Each was its own process, with 2 GB, a network namespace and a file system.
+The processors were the limit: the peaks of the nodes' resident memory added up to 18 GB near the end. A larger cluster was not tried.
+
+    weft faults --seed 91602 --nodes 28 --dedicated --seconds 600 --iterations 100 --width 512 --storms 0.3 --kinds KINDS
+    nsenter --net=/proc/PID/ns/net weft bench analysts --server G0,G1,G2 --scale 0.1 --seed 13 --seconds 660
+
+`PID` is the child process of `weft faults`, which lives in the run's private network. The analysts, 300 users with five queries a second, started once the checker had counted the cluster's files.
+Their tables and their model were dropped before it counted again. `KINDS` was
+`kill-worker,kill-gateway,kill-leader,power-loss,pause,pause-leader,wiped-disk,mislaid-disk,flipped-files,full-disk,cut-node,cut-leader,cut-minority,cut-gateways,one-way,flapping,slow-syncs`.
+Two small runs drew kinds that no run since the fixes had. The first of them had the same analysts, for 240 s, on six busy cores. Each seed was new and ran once.
+
+| Code | Run | Seed | Faults | Statements | Outcome | The analysts' answers |
+|---|---|--:|---|--:|---|---|
+| 03218fae | 28 nodes, as above | 91602 | 39: cut-leader 5, cut-node 4, kill-worker 4, mislaid-disk 4, pause 3, pause-leader 3, two each of cut-gateways, flapping, full-disk, kill-leader, one-way, power-loss and wiped-disk, kill-gateway, flipped-files | 8,839, of which 735 failed | All 22 kept | 4,230 right, none wrong, 3 unchecked; 20 appends failed |
+| 16aa73e6 with the fix of 27b79fe1 | `weft faults --nodes 6 --dedicated --seconds 120 --iterations 100 --storms 0 --kinds failed-writes-all,slow-syncs,slow-syncs-all,mislaid-disk` | 91601 | 4: failed-writes-all 2, slow-syncs-all, mislaid-disk | 1,844, of which 284 failed | All 22 kept | 1,514 right, none wrong; 39 appends failed |
+| 03218fae | `weft faults --nodes 5 --seconds 200 --iterations 100 --storms 0 --kinds recover-long-behind` | 91603 | 2: recover-long-behind | 8,171, of which 7,453 failed, mostly while gateways were down | All 22 kept | It had none |
+
+On 28 nodes the checker saw 701 commits. Of its main job's 37 attempts, 32 ran on 24 or 25 workers. Neither `cut-minority` nor `slow-syncs` came up, no fault took all nodes at once, and the rules on deletes, grants and releases had nothing to judge.
+Every query of the analysts that failed succeeded when it was sent again, at most 14 s after it was due. Their lookups took 0.5 s in the median.
+
+**Three faults missed a target for speed** on these starved cores. After overlapping faults, a read took up to 42 s.
+
+| Fault | Wait | Cause |
+|---|---|---|
+| `flapping` of a worker | 33.7 s without a commit, 16.7 s without a read | Not traced. The wait for a read fits [an open bug](bugs/flapping-node-holds-up-reads.md) |
+| `mislaid-disk` of a worker | 27.3 s without a commit | The next attempt was opened within about 2 s. Why it then took so long to commit was not traced |
+| `wiped-disk` of a worker | 18.7 s without a commit | The same |

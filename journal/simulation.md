@@ -223,9 +223,9 @@ Each seed was new and ran once, in batches. Training's seeds ran in both of its 
 | Simulation | Code | Seeds | Schedules | Failed |
 |---|---|---|--:|---|
 | Training | a77b0936 | 5100000 to 5101999 | 4,000 | One, seed 5100797 with tags |
-| | 26a89fe2 | 5102000 to 5104999 | 6,000 | None |
+| | 16aa73e6 with the fix below | 5102000 to 5104999 | 6,000 | None |
 | The store | a77b0936 | 9100000 to 9103999 | 4,000 | None |
-| | 26a89fe2 | 9104000 to 9109999 | 6,000 | None |
+| | 16aa73e6 with the fix below | 9104000 to 9109999 | 6,000 | None |
 
-**That failure was the system's:** [a pause of the leader made a stopped job end unpublished](bugs/paused-leader-withheld-a-stopped-job.md). It is fixed in 26a89fe2, where the seed passes. The simulation is unchanged.
+**That failure was the system's:** [a pause of the leader made a stopped job end unpublished](bugs/paused-leader-withheld-a-stopped-job.md). It is fixed in 27b79fe1, and the seed passes with that fix. The simulation is unchanged.
 Training's schedules had about 83,000 faults and 802,000 committed versions. The store's had 249,415 faults, 509,034 committed writes and 3,990,699 verified reads.
