@@ -189,7 +189,8 @@ which can understate a leak by nearly half, and it added the audit log's unused 
 Someone who did not write the repaired check then tried it, and found it **as strict as it claims, and able to fail**. They gave it 24 minutes of readings from a night without faults, which passed: the disks grew by 1,113 kB a minute, of which appends explain 824, the audit log by 149 of its 288,
 and the catalog's log held 3,836 entries. Then they added four planted leaks to those readings, one at a time, as real files: 600 kB a minute in the store, the same beside the log's segments, 300 kB a minute in the audit log, and a log that is never cut. Each broke its own rule and no other.
 **But that night as a whole, of 55 minutes, failed this check:** 1,690 kB a minute, of which appends explain 838. Its first half ended before the catalog's log was first cut, so the log's peak rose by some 12 MB, or about 450 kB a minute. The rest would have passed.
-So the check needs a night whose first half holds a cut, as one of two hours does. None of two hours has been run with it.
+A night of 85 minutes with faults failed it too: 1,458 kB a minute, of which appends explain 812. The log peaked at 35 MB before its first cut and at 57 before its second, which alone counted as 500 kB a minute.
+So the check needs a night whose first half holds the second cut, which came after 60 minutes. None of two hours has been run with it.
 
 A last reader, who ran nothing, found that check **looser in total** than the old one, for good reason: it allows the third copy, whole blocks and the audit log. Its 800 bytes for a statement are generous against the documented 300 for a line.
 The same reader found `RowSinkTest` and the last change to `WriteOutcomesTest` **as strict**, and so is `SmallestNodes` without its query of `tpch`, compared with the tests that it replaced. That query had shown [a bug](bugs/sample-text-is-outside-the-nodes-memory.md), which has a test of its own.
