@@ -165,7 +165,10 @@ Someone who wrote none of these changes read them, and found each old test wrong
 | `LostDisksTest`, a lost best version | That no third copy of that version was under way. It was not seen to fail | It first waits for the third copy of the latest |
 | `OperatorTest`, a taken port | That a node gets as far as its port within 30 s, after which it rightly prints a second line. It failed twice on busy cores | That line is allowed, but only if the start really took so long, as the reviewer demanded |
 
-Those tests were later read once more, and most of those on real processes were run with all clocks and time limits slowed two or three times, by a preloaded library. That makes a busy machine look like a fast one, on which a client outruns
+At a77b0936, `HostileClientsTest` failed on a quiet machine, and then in three of eight runs side by side. That was [a fault of the system](bugs/forgotten-statements-held-memory-for-planning.md). With its fix, that class ran five times side by side,
+and so did `FullHeapTest`, `HungryQueriesTest`, `WideValuesTest`, `SmallNodesTest`, `StuckWorkTest`, `UnattendedTest`, `TroubledNodesTest` and `LostDisksTest`. None failed. Copies side by side found in seven minutes what reading had missed.
+
+The new tests were later read once more, and most of those on real processes were run with all clocks and time limits slowed two or three times, by a preloaded library. That makes a busy machine look like a fast one, on which a client outruns
 the system's timers. No test failed for that reason, but `FullRegionsTest` showed [a fault of the system](bugs/spare-regions-were-too-few.md), and is unchanged. By reading alone, the hoarder of `FullHeapExitTest` could be relieved in the last moments of
 its filling, fill the heap again before the next look, and so be ended. It now offers its memory only once it has filled the heap. A reviewer found that as strict: a relief that is asked for
 earlier waits for its thread, and both cases keep their exit statuses.
