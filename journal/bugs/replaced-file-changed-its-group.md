@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Second look.** By reading, the group and the permissions hold. An access control list of the old file is not copied, since Java cannot read one, and its mask then becomes the rights of the file's group. That was not run.
+**Second look.** By reading, the group and the permissions hold. The old file's access control list [was lost](replaced-file-lost-its-access-control-list.md), which is mended.

@@ -23,12 +23,13 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * A file that a command writes for its user. It appears whole or not at all, a link keeps leading to it, and it keeps the group and the permissions
- * of the file that it replaces. A pipe, a device or a file that the caller has opened is a stream, which is written as it stands.
+ * A file that a command writes for its user. It appears whole or not at all, a link keeps leading to it, and it keeps the group, the permissions
+ * and the access control list of the file that it replaces. A pipe, a device or a file that the caller has opened is a stream, which is written as it stands.
  */
 public final class OutputFile {
     public static final String INCOMPLETE = "The output is incomplete";
@@ -122,8 +123,7 @@ public final class OutputFile {
         OutputStream out = Channels.newOutputStream(Files.newByteChannel(
                 draft, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(OWNER_ONLY)));
         try {
-            var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
-            view.setPermissions(keepGroup(view, old) ? old.permissions() : OWNER_ONLY);
+            admitThoseOfTarget(old);
             return out;
         } catch (IOException e) {
             out.close();
@@ -131,7 +131,21 @@ public final class OutputFile {
         }
     }
 
-    /** Gives a file the old one's group, which only its members can. Returns whether the old permissions now admit the same people. */
+    /** The draft stays its owner's alone if the target's rights would admit other people under the draft's group. */
+    private void admitThoseOfTarget(PosixFileAttributes old) throws IOException {
+        var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+        boolean hasSameGroup = keepGroup(view, old);
+        Optional<byte[]> list = AccessControlList.read(target);
+        if (list.isPresent() && hasSameGroup) {
+            AccessControlList.write(draft, list.get());
+        } else if (list.isEmpty() && (hasSameGroup || treatsGroupAsOthers(old.permissions()))) {
+            // The draft may have got a list from its folder.
+            AccessControlList.remove(draft);
+            view.setPermissions(old.permissions());
+        }
+    }
+
+    /** Gives a file the old one's group, which only its members can, and returns whether it has that now. */
     private static boolean keepGroup(PosixFileAttributeView file, PosixFileAttributes old) throws IOException {
         try {
             if (!file.readAttributes().group().equals(old.group())) {
@@ -139,9 +153,12 @@ public final class OutputFile {
             }
             return true;
         } catch (FileSystemException _) {
-            return old.permissions().contains(GROUP_READ) == old.permissions().contains(OTHERS_READ)
-                    && old.permissions().contains(GROUP_WRITE)
-                            == old.permissions().contains(OTHERS_WRITE);
+            return false;
         }
+    }
+
+    private static boolean treatsGroupAsOthers(Set<PosixFilePermission> permissions) {
+        return permissions.contains(GROUP_READ) == permissions.contains(OTHERS_READ)
+                && permissions.contains(GROUP_WRITE) == permissions.contains(OTHERS_WRITE);
     }
 }
