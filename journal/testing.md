@@ -128,6 +128,9 @@ That reviewer changed `RowSinkTest`, which demanded that every format refuse a `
 Two later changes were read by someone who had written neither. `RejoinRuleTest` is **as strict**: its statuses come from one builder, with the same values and assertions. `StoredCluster` now turns third copies off, which is **as strict**: none used to come
 within the minutes of `UpgradeTest`, whose assertions are unchanged. No test gives an older release's version its third copy. The reviewer did so once with both old backups, and their scripts printed the same.
 
+Two tests of folders of Parquet had demanded that a creation be refused during an unfinished drop, which [was a bug](bugs/dead-drop-left-a-marker-to-delete-by-hand.md). Someone who wrote neither read them and ran them. `aFolderOfParquetThatIsMadeDuringAnUnfinishedDropOutlivesIt` is **stricter**
+than the case that it replaced: the drop is held at the same request, and the table must now be confirmed first and keep its row through that deletion and a rival's commit. `aSlowWithdrawalTakesNoConfirmedFolderOfParquetWithIt` is **stricter** in the same way: its holds are unchanged, and its table is now made before the held deletion, where it was made after it.
+
 The catalog's changed tests were read by someone who had not written them. `InterruptedCatchUpTest` had been deleted, rightly in that no real catch-up copies a log, but its replacement looked only at the catalog and was **weaker. It is repaired**: the test is back, breaks off a real catch-up
 in a cluster with a store, and reads the file. The test of three old disks is **as strict**: it fails on any stale answer as before, and ends when the doubt is logged rather than after 18 reads; the time after that has a test of its own.
 The test of a move is **stricter** in that one gateway is behind, one comes late and all restart. It may repeat `weft recover`, since it cannot tell when the last gateway listens; a single run was tried separately and was enough.

@@ -16,3 +16,5 @@
 For any file without a header whose first row is plain words, there is a table with those words as its names whose unload is the same bytes. A rule that sees only the bytes must therefore either take that row for names or refuse the unload. Asking only about files that are all text is not enough, since `Ann,unknown` over `Bob,3` has the very form of `name,age` over `Bob,3`. A mark in Weft's own files would rescue those, but every other program's ordinary CSV would still have to be refused until `--header` is given. That is the only complete fix, and we have not made it, since the format that a load takes is CSV whose first line names the columns. [An existing table's names](table-refused-its-own-header.md) do decide it, except that a file of one column with its name among its first values is still refused, since it may be two files that were joined.
 
 **Cost.** A header such as `FY2025`, above values such as `FY2024`, needs `--header`.
+
+**Second look.** By reading, the argument holds. The new rule also refuses a header such as `ISO3166` above any other code such as `DE300`; that loses nothing, and the error names `--header`.

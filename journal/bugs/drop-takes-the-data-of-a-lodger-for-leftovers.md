@@ -15,3 +15,5 @@
 A data file does not say whose it is. So a search for orphans, and a drop without a service, cannot know of a lodger that the catalog does not list, or of one that no longer says that it writes there. A drop also deletes files of its table that a second table names too.
 
 **Cost.** A drop through a service leaves what failed writes left. A search for orphans reads the current version of every table in the catalog, eight at a time, and one unreadable table refuses it. So does a copy of the table in the same catalog. A drop without a service reads them too if it finds leftovers.
+
+**Second look.** By reading, it holds for every table that the catalog lists and that says where it writes. The rest is [an open bug](lodger-outside-the-catalog-is-not-seen.md), which a test shows. Deleting a dropped table's own files, although a second table names them, is what the documents say; the rule for materialized views has still not been run.

@@ -15,3 +15,5 @@
 That was not done, since it would take away a documented use, and the only way to read a table whose service is gone or out of reach.
 
 **Cost.** None.
+
+**Second look.** The argument holds: a later version proves that the one before it was committed, but reading that one would be stale. A refusal that a new property of the catalog lifts would keep a way to read such a table. It would end the documented use as it is written, and leave the same doubt to whoever sets the property.

@@ -10,7 +10,7 @@
 
 **Cause.** Only folders of Parquet had their checksums compared, and only Iceberg tables in a folder had their values checked.
 
-**Fix.** An Iceberg table in a folder has the checksums compared for the columns that a statement reads, which are found by their numbers. Tables of a catalog service get the check of values. [Their checksums](catalog-service-deletes-foreign-files.md) are now compared too, but not those of Iceberg's delete files.
+**Fix.** An Iceberg table in a folder has the checksums compared for the columns that a statement reads, which are found by their numbers. Tables of a catalog service get the check of values. [Their checksums](catalog-service-deletes-foreign-files.md) are now compared too, and so are [those of delete files](iceberg-delete-files-were-read-unchecked.md).
 
 **Cost.** For each split, the footer and one page header for each column are read once more, and pages with checksums twice. The effect on speed was not measured.
 

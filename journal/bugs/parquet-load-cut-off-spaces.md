@@ -13,3 +13,5 @@
 **Fix.** `ColumnConversion` refuses a text that is longer than its `varchar`, at any depth. A `double` that is too large for a `real` was tried too, and was already refused.
 
 **Cost.** Such a column is copied once more during a load.
+
+**Second look.** By reading, it holds in arrays, rows, and the keys and values of maps, and counts characters as `INSERT` does.

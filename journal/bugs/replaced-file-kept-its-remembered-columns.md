@@ -13,3 +13,5 @@
 **Fix.** The names of a file are remembered only once it is ten seconds old. A program that gives two files of one length the same old time on purpose still goes unnoticed.
 
 **Cost.** The footer of a newer file is read by each statement.
+
+**Second look.** By reading, it holds while the storage's clock is not some ten seconds behind the gateway's. The age is taken before the footer is read, as it must be, and the test does not depend on how long it takes.

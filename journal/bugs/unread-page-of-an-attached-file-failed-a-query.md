@@ -13,3 +13,5 @@
 **Fix.** Before it refuses a row group, it opens the connector's own reader on that one alone, and lets it pass if the reader skips it. No column is decoded for that. `ReadFields` narrows the inspection to the fields that the statement reads. The test also checks that the queries which do read the row group are still refused.
 
 **Cost.** Checksums are no longer compared in fields that a statement does not read. A large chunk is still inspected before it is skipped.
+
+**Second look.** Read against the connectors' sources, the probe picks the same row group as they do, and each selected field that they decode is checked. What Iceberg reads for its deletions [had never been checked](iceberg-delete-files-were-read-unchecked.md), which is mended.

@@ -2,10 +2,13 @@ package dev.weft.acceptance.lake;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
@@ -29,6 +32,37 @@ public enum DamagedParquet {
     TEXT_IN_LATIN_1("text that is not UTF-8"),
     DECIMAL_TOO_WIDE("too many digits for decimal(5,2)");
 
+    /** The numbers that Iceberg gives to the columns of a file of deleted positions. */
+    private static final int DELETED_PATH = 2_147_483_546;
+
+    private static final int DELETED_POSITION = 2_147_483_545;
+
+    /** A column's only page, whose checksum is of other bytes than it holds if it is damaged. */
+    private record Page(SchemaElement column, byte[] summed, byte[] stored) {
+        ColumnChunk appendTo(ByteArrayOutputStream file) throws IOException {
+            int start = file.size();
+            var checksum = new CRC32();
+            checksum.update(summed);
+            Util.writePageHeader(
+                    new PageHeader(PageType.DATA_PAGE, stored.length, stored.length)
+                            .setCrc((int) checksum.getValue())
+                            .setData_page_header(new DataPageHeader(1, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
+                    file);
+            file.write(stored);
+            int size = file.size() - start;
+            return new ColumnChunk(start)
+                    .setMeta_data(new ColumnMetaData(
+                            column.getType(),
+                            List.of(Encoding.PLAIN),
+                            List.of(column.getName()),
+                            CompressionCodec.UNCOMPRESSED,
+                            1,
+                            size,
+                            size,
+                            start));
+        }
+    }
+
     private final String complaint;
 
     DamagedParquet(String complaint) {
@@ -38,6 +72,29 @@ public enum DamagedParquet {
     /** An undamaged file, whose value is 1000. */
     public static byte[] sound() throws IOException {
         return file(column(Type.INT32), littleEndian(1000), littleEndian(1000));
+    }
+
+    /** An Iceberg file of a given length that deletes a data file's first row, or its second if a bit has flipped. */
+    static byte[] deletion(String dataFile, boolean isFlipped, int length) throws IOException {
+        byte[] name = dataFile.getBytes(UTF_8);
+        byte[] path = ByteBuffer.allocate(Integer.BYTES + name.length)
+                .put(littleEndian(name.length))
+                .put(name)
+                .array();
+        byte[] position = Arrays.copyOf(littleEndian(isFlipped ? 1 : 0), Long.BYTES);
+        List<Page> pages = List.of(
+                new Page(
+                        column(Type.BYTE_ARRAY)
+                                .setConverted_type(ConvertedType.UTF8)
+                                .setName("file_path")
+                                .setField_id(DELETED_PATH),
+                        path,
+                        path),
+                new Page(
+                        column(Type.INT64).setName("pos").setField_id(DELETED_POSITION),
+                        new byte[Long.BYTES],
+                        position));
+        return file(length - file(0, pages).length, pages);
     }
 
     public String complaint() {
@@ -65,31 +122,26 @@ public enum DamagedParquet {
     }
 
     private static byte[] file(SchemaElement column, byte[] summed, byte[] stored) throws IOException {
+        return file(0, List.of(new Page(column, summed, stored)));
+    }
+
+    /** @param gap how many unused bytes come before the footer */
+    private static byte[] file(int gap, List<Page> pages) throws IOException {
         byte[] magic = "PAR1".getBytes(US_ASCII);
-        var checksum = new CRC32();
-        checksum.update(summed);
         var file = new ByteArrayOutputStream();
         file.write(magic);
-        Util.writePageHeader(
-                new PageHeader(PageType.DATA_PAGE, stored.length, stored.length)
-                        .setCrc((int) checksum.getValue())
-                        .setData_page_header(new DataPageHeader(1, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
-                file);
-        file.write(stored);
-        int size = file.size() - magic.length;
-        var chunk = new ColumnChunk(magic.length)
-                .setMeta_data(new ColumnMetaData(
-                        column.getType(),
-                        List.of(Encoding.PLAIN),
-                        List.of("v"),
-                        CompressionCodec.UNCOMPRESSED,
-                        1,
-                        size,
-                        size,
-                        magic.length));
-        List<SchemaElement> schema = List.of(new SchemaElement("schema").setNum_children(1), column);
-        Util.writeFileMetaData(new FileMetaData(1, schema, 1, List.of(new RowGroup(List.of(chunk), size, 1))), file);
-        file.write(littleEndian(file.size() - size - magic.length));
+        List<SchemaElement> schema =
+                new ArrayList<>(List.of(new SchemaElement("schema").setNum_children(pages.size())));
+        List<ColumnChunk> chunks = new ArrayList<>();
+        for (Page page : pages) {
+            schema.add(page.column());
+            chunks.add(page.appendTo(file));
+        }
+        var rows = new RowGroup(chunks, file.size() - magic.length, 1);
+        file.write(new byte[gap]);
+        int footerStart = file.size();
+        Util.writeFileMetaData(new FileMetaData(1, schema, 1, List.of(rows)), file);
+        file.write(littleEndian(file.size() - footerStart));
         file.write(magic);
         return file.toByteArray();
     }

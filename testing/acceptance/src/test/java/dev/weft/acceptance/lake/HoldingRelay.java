@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -20,6 +22,8 @@ final class HoldingRelay implements AutoCloseable {
     private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
     private volatile boolean holding;
     private volatile Pattern held = PARQUET;
+    private volatile Optional<Pattern> toLose = Optional.empty();
+    private volatile byte[] lost;
 
     HoldingRelay(String server) throws IOException {
         listener = new ServerSocket(ports.first(), 0, InetAddress.getLoopbackAddress());
@@ -62,12 +66,31 @@ final class HoldingRelay implements AutoCloseable {
         released.complete(null);
     }
 
+    /** Breaks the connection under the next request in whose text a pattern is found, and keeps that request. */
+    void loseOnce(Pattern request) {
+        toLose = Optional.of(request);
+    }
+
+    /** Lets the lost request arrive after all, and waits for its answer. */
+    void deliverLost() throws IOException {
+        try (var late = new Socket(InetAddress.getLoopbackAddress(), ports.first())) {
+            late.getOutputStream().write(lost);
+            late.getInputStream().read();
+        }
+    }
+
     private void copy(Socket from, Socket to) {
         try (from;
                 to) {
             var buffer = new byte[1 << 16];
             for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
-                if (held.matcher(new String(buffer, 0, count, ISO_8859_1)).find()) {
+                String text = new String(buffer, 0, count, ISO_8859_1);
+                if (toLose.filter(request -> request.matcher(text).find()).isPresent()) {
+                    toLose = Optional.empty();
+                    lost = Arrays.copyOf(buffer, count);
+                    return;
+                }
+                if (held.matcher(text).find()) {
                     holding = true;
                     released.join();
                 }

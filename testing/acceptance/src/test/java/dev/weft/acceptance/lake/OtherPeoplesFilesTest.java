@@ -495,6 +495,24 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    /** The S3 client repeats the request whose connection broke, so the drop ends well. */
+    @Test
+    @KnownBug(value = "late-deletion-strikes-the-next-table", failsWith = "no _weft_files.json there lists it")
+    void aDeletionThatArrivesAfterItsDropHasEndedSparesTheNextTable() throws IOException {
+        try (var lake = Warehouse.attach("belated", "parquet", "s3");
+                var network = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("CREATE CATALOG belated USING parquet WITH (location = '%s'%s)"
+                    .formatted(lake.location(), keys(network.endpoint())));
+            network.loseOnce(Pattern.compile("DELETE \\S*_weft_files.json"));
+            lake.execute("DROP TABLE belated.main.t");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            network.deliverLost();
+
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
     /** The two files are what a death in a drop and a death in a commit leave. */
     @Test
     void whatDeadGatewaysLeftInAFolderOfParquetBlocksNoStatement() throws IOException {
@@ -581,6 +599,30 @@ final class OtherPeoplesFilesTest {
         try (var lake = Warehouse.attach("flipped", "iceberg", "disk")) {
             createWithFlippedBit(lake);
             lake.refuses("SELECT max(v + 1) FROM t", DamagedParquet.FLIPPED_BIT.complaint());
+        }
+    }
+
+    /** Each case has a table of its own, so that no reader has seen its file before. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatSaysWhichRowsAreDeleted(boolean isFlipped) throws IOException {
+        try (var lake = Warehouse.attach("deleting" + isFlipped, "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT x FROM UNNEST(ARRAY[1, 2, 3]) u (x)");
+            String data =
+                    (String) lake.session().column("SELECT \"$path\" FROM t").getFirst();
+            List<Path> before = filesIn(lake.folder().resolve("t/data"));
+            lake.execute("DELETE FROM t WHERE x = 1");
+            Path deletion = filesIn(lake.folder().resolve("t/data")).stream()
+                    .filter(file -> !before.contains(file))
+                    .findAny()
+                    .orElseThrow();
+            Files.write(deletion, DamagedParquet.deletion(data, isFlipped, (int) Files.size(deletion)));
+            if (isFlipped) {
+                lake.refuses("TABLE t", DamagedParquet.FLIPPED_BIT.complaint());
+                lake.refuses("SELECT count(*) FROM t", DamagedParquet.FLIPPED_BIT.complaint());
+            } else {
+                assertThat(lake.session().column("TABLE t")).containsExactlyInAnyOrder(2, 3);
+            }
         }
     }
 
@@ -834,6 +876,23 @@ final class OtherPeoplesFilesTest {
             assertThat(own).doesNotExist();
             assertThat(lake.session().column("TABLE lodger_%s.main.t".formatted(way)))
                     .containsExactly(2);
+        }
+    }
+
+    /** The lodger's versions lie in a hidden folder during the drop, and so outside the catalog. */
+    @Test
+    @KnownBug(value = "lodger-outside-the-catalog-is-not-seen", failsWith = "the lodger's data")
+    void norIsThatOfALodgerOutsideTheCatalog() throws IOException {
+        try (var lake = Warehouse.attach("unlisted", "iceberg", "s3");
+                var lodger = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t (x integer)");
+            createLodger(lake);
+            lake.execute(lodger.attachment("lodger_unlisted", keys(s3.endpoint())));
+            lake.execute("INSERT INTO lodger_unlisted.main.t VALUES 2");
+            Path data = filesIn(lake.folder().resolve("t/data")).getFirst();
+            Files.move(lake.folder().resolve("aside"), lake.folder().resolve("_aside"));
+            lake.execute("DROP TABLE t");
+            assertThat(data).as("the lodger's data").exists();
         }
     }
 

@@ -212,10 +212,18 @@ public final class IcebergFactory implements ConnectorFactory {
         }
     }
 
+    /** Checks what one scan of a table reads. */
     private record ValueChecking(
             ConnectorPageSourceProvider base,
-            BiFunction<ConnectorSession, Optional<ConnectorTableCredentials>, TrinoFileSystem> files)
+            BiFunction<ConnectorSession, Optional<ConnectorTableCredentials>, TrinoFileSystem> files,
+            DeleteFileCheck deletions)
             implements ConnectorPageSourceProvider {
+        ValueChecking(
+                ConnectorPageSourceProvider base,
+                BiFunction<ConnectorSession, Optional<ConnectorTableCredentials>, TrinoFileSystem> files) {
+            this(base, files, new DeleteFileCheck());
+        }
+
         @Override
         public ConnectorPageSource createPageSource(
                 ConnectorTransactionHandle transaction,
@@ -229,6 +237,8 @@ public final class IcebergFactory implements ConnectorFactory {
             if (!(split instanceof IcebergSplit file)) {
                 return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
+            TrinoFileSystem storage = files.apply(session, credentials);
+            file.deletes().forEach(deletion -> deletions.check(storage, deletion));
             ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(base.createPageSource(
                     transaction,
                     BatchLimit.of(1, session),
@@ -238,8 +248,7 @@ public final class IcebergFactory implements ConnectorFactory {
                     columns,
                     filter,
                     memory));
-            ConnectorSession limited =
-                    BatchLimit.of(checkFile(files.apply(session, credentials), file, columns, reader), session);
+            ConnectorSession limited = BatchLimit.of(checkFile(storage, file, columns, reader), session);
             ConnectorPageSource source =
                     base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
@@ -259,17 +268,22 @@ public final class IcebergFactory implements ConnectorFactory {
         /** Returns how many rows a batch may have. */
         private static int checkFile(
                 TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
-            if (columns.isEmpty()
+            Stream<List<Integer>> selected = columns.stream()
+                    .map(IcebergColumnHandle.class::cast)
+                    .map(column -> Stream.concat(
+                                    Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream())
+                            .toList());
+            // The connector also reads the columns by whose values rows were deleted.
+            Stream<List<Integer>> compared = part.deletes().stream()
+                    .flatMap(deletion -> deletion.equalityFieldIds().stream())
+                    .map(List::of);
+            List<List<Integer>> read = Stream.concat(selected, compared).toList();
+            if (read.isEmpty()
                     || part.fileFormat() != IcebergFileFormat.PARQUET
                     || part.parquetFileDecryptionData().isPresent()) {
                 return Integer.MAX_VALUE;
             }
-            var fields = ReadFields.byNumber(columns.stream()
-                    .map(IcebergColumnHandle.class::cast)
-                    .map(column -> Stream.concat(
-                                    Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream())
-                            .toList())
-                    .toList());
+            var fields = ReadFields.byNumber(read);
             return Footers.with(
                     files,
                     Location.of(part.path()),
