@@ -3,6 +3,7 @@ package dev.weft.training.job.control;
 import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -119,6 +120,20 @@ final class JobStateMachineTest {
         world.cold.clear();
         world.runFor(5_000);
         assertThat(world.crew).hasSize(3);
+    }
+
+    @Test
+    @KnownBug(value = "new-attempt-takes-in-a-starting-node", failsWith = "the nodes of the attempt after the fault")
+    void aNewNodeIsNotTakenInAfterAFaultEitherUntilItsKernelsAreCompiled() {
+        World world = new World(3, ENDLESS);
+        world.runFor(5_000);
+        NodeProcessId starting = new NodeProcessId("n3", "first", "node 3");
+        world.alive.add(starting);
+        world.cold.add(starting);
+        world.runFor(5_000);
+        world.alive.removeFirst();
+        world.runUntil(() -> world.attempt == 2);
+        assertThat(world.crew).as("the nodes of the attempt after the fault").doesNotContain(starting);
     }
 
     @Test
