@@ -154,3 +154,34 @@ Every query of the analysts that failed succeeded when it was sent again, at mos
 | `flapping` of a worker | 33.7 s without a commit, 16.7 s without a read | Not traced. The wait for a read fits [an open bug](bugs/flapping-node-holds-up-reads.md) |
 | `mislaid-disk` of a worker | 27.3 s without a commit | The next attempt was opened within about 2 s. Why it then took so long to commit was not traced |
 | `wiped-disk` of a worker | 18.7 s without a commit | The same |
+
+## After the third batch of fixes
+
+These runs aimed at the kinds of fault that no recorded run had drawn. Each seed was new and ran once. Seeds 91907, 92028 and 92305 were worked out beforehand, so that their first draws cover all their kinds.
+Each run had four cores to itself, for its nodes and its clients, while the machine's other cores were overloaded. Every node had 1536 MB, and `weft faults` ran with `--nodes 4 --iterations 100`.
+
+| Commit | Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read, after a fault on one node |
+|---|---|--:|---|--:|---|---|
+| 03218fa | `weft faults --seconds 330 --faults 4 --backups --releases --storms 0 --kinds recover-long-behind,wiped-disk,mislaid-disk` | 91907 | 3: one of each, all of gateways. 18 backups ended well, and six were restored, three of them as a failed backup had left them | 8,266, of which 4,836 failed | All 22 kept | **83.6 s, 15.5 s** |
+| 03218fa | `weft faults --seconds 330 --faults 8 --releases --chores --storms 0 --kinds slow-syncs,slow-syncs-all,failed-writes-all,full-disk-election,cut-gateway-long` | 92028 | 7: slow-syncs-all 2, full-disk-election 2, slow-syncs, failed-writes-all, cut-gateway-long | 2,853, of which 453 failed | All 22 kept | **42.8 s, 19.9 s** |
+| 03218fa | The outside checker, 5 nodes, 330 s, with `empty_disk,old_disk,pause_long,kill_all,kill_at_commit,kill_leader` | 91903 | 6: an old disk, a pause of 67 s, all nodes killed, the leader killed, 2 cut links | 6,117, of which 2,603 confirmed | 27 rules held, and that on minorities had nothing to judge | **23.4 s**, 7.1 s |
+| 03218fa | The outside checker, 5 nodes, 360 s | 91902 | 15: an empty disk, the leader killed, 2 nodes cut off (one the leader), a kill, 2 pauses and a deaf node at a commit, 3 cut links, 4 spells of resets | 6,478, of which 3,859 confirmed | All 28 held | 9.8 s, 3.6 s |
+| 03218fa | `weft faults --seconds 330 --storms 0 --kinds flapping,one-way,old-disk` | 92305 | 20: one-way 11, flapping 7, old-disk 2 | 5,815, of which 363 failed | All 22 kept | 14.6 s, 7.8 s after `flapping`; 9.9 s, 6.8 s after `one-way`; 6.2 s, 3.3 s after `old-disk` |
+| 03218fa | `weft faults --seconds 110 --storms 0 --kinds slow-syncs`, while the slow node's threads were dumped every 8 s | 92401 | 6: slow-syncs 6 | 1,995, of which 182 failed | All 22 kept | 26.2 s, **10.5 s** |
+| 03218fa | `weft faults --seconds 160 --storms 1 --kinds wiped-disk,old-disk,flipped-catalog,kill-leader,cut-gateway-long,power-loss` | 92501 | 7, six of them in two storms: cut-gateway-long 3, flipped-catalog, kill-leader, power-loss, wiped-disk | 2,412, of which 612 failed | All 22 kept | 4.7 s, 3.4 s |
+| f58005b | `weft faults --seconds 90 --storms 0.5 --kinds kill-leader,wiped-disk,old-disk` | 92601 | 2: wiped-disk 2, both of gateways | 1,945, of which 551 failed | All 22 kept | 9.6 s, 1.7 s |
+
+**These runs are thin.** A restarted gateway took up to 154 s to serve on these cores, so most of the new kinds were drawn only once or twice. No run used `--guarded`, so the rule on grants had nothing to judge.
+The outside checker timed only five of its faults. Only the last run has the last two fixes of catching up (63b18681 and 92a3154a) and the change to a small node's heap (584e41a6).
+
+**The targets for speed were missed** in these cases.
+
+| Seed | Fault | Wait | Cause |
+|---|---|---|---|
+| 91907 | `mislaid-disk` of a gateway | 83.6 s without a commit, 15.5 s without a read | While it started, another gateway stood still for a collection of 7.8 s, and the job's next attempt took in the starting one. [The bug is open](bugs/new-attempt-takes-in-a-starting-node.md). The wait for a read was not traced |
+| 92028 | `slow-syncs` of a gateway, for 34 s | 42.8 s without a commit, 19.9 s without a read | Its heartbeats went on, but for over 20 s calls to it were not answered, even its own, and only at the fault's end did the job go on without it. Why was not found. It did not happen again with seed 92401. The fault is made with `strace`, which slows all of a node's system calls |
+| 92401 | `slow-syncs` of a gateway, for 36 s | 10.5 s without a read | Not traced. In none of that run's six faults was the slow node left out of the job, so commits seem to have waited for its syncs |
+| 91903 | The leader killed | 23.4 s until a commit was seen | Another gateway led after 3.5 s, and a job ended after 16 s. The killed gateway was starting, and for part of that time a unit test was being compiled on the same cores |
+
+After storms and the recovery, a commit took up to 19 s and a read up to 46 s, which includes the wait at gateways that were starting.
+The clients' errors in the outside checker's records, and the errors in the logs of the first two runs, showed no other bug.
