@@ -497,7 +497,6 @@ final class OtherPeoplesFilesTest {
 
     /** The S3 client repeats the request whose connection broke, so the drop ends well. */
     @Test
-    @KnownBug(value = "late-deletion-strikes-the-next-table", failsWith = "no _weft_files.json there lists it")
     void aDeletionThatArrivesAfterItsDropHasEndedSparesTheNextTable() throws IOException {
         try (var lake = Warehouse.attach("belated", "parquet", "s3");
                 var network = new HoldingRelay(s3.endpoint())) {
@@ -509,6 +508,26 @@ final class OtherPeoplesFilesTest {
             lake.execute("CREATE TABLE t AS SELECT 42 x");
             network.deliverLost();
 
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
+    @Test
+    void noIcebergTableIsMadeWhileADeletionOfItsFirstVersionCanStillArrive() throws IOException {
+        try (var lake = Warehouse.attach("belated", "iceberg", "s3");
+                var network = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE TABLE t (x integer)");
+            lake.execute("CREATE CATALOG straggling USING iceberg WITH (location = '%s'%s)"
+                    .formatted(lake.location(), keys(network.endpoint())));
+            network.loseOnce(Pattern.compile("DELETE \\S*v1.metadata.json"));
+            lake.execute("DROP TABLE straggling.main.t");
+            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
+            network.deliverLost();
+
+            List<Path> left = filesIn(lake.folder());
+            assertThat(left).singleElement().asString().contains("/.changing-drop-");
+            Files.delete(left.getFirst());
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }

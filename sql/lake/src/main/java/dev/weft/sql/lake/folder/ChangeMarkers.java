@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 /**
  * Keeps a commit or a drop from striking the next table in the same folder. A folder offers no lock, and a gateway can be paused
  * between any check and its next step. So each such change has an empty file in the folder from before its first check until after
- * its last step. While one of those is there, no Iceberg table is made, and a folder of Parquet only in a way that the change cannot harm.
+ * its last step, and for good if one of its requests may still reach the store.
+ * While one of those is there, no Iceberg table is made, and a folder of Parquet only in a way that the change cannot harm.
  */
 public record ChangeMarkers(LakeFolder catalog, Location folder) {
     private static final String PREFIX = ".changing-";
@@ -62,7 +63,8 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
                 throw new TrinoException(
                         StandardErrorCode.TRANSACTION_CONFLICT,
                         "A dropped table of this name is still being changed. Try again; if the gateway that changed it"
-                                + " has died, first delete " + file.location());
+                                + " has died or lost a request to the store, wait 15 minutes and delete "
+                                + file.location());
             }
         });
     }
@@ -74,14 +76,19 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
 
     private <T> T during(String prefix, Supplier<T> change) {
         Location marker = folder.appendPath(prefix + UUID.randomUUID());
+        var unsettled = new UnsettledWrites();
         try {
             catalog.reach(() -> {
                 catalog.files().newOutputFile(marker).create().close();
                 return null;
             });
-            return change.get();
+            return unsettled.watch(change);
         } finally {
-            remove(marker);
+            if (unsettled.any()) {
+                Logger.get(ChangeMarkers.class).warn("%s stays, since a request of its change may yet arrive", marker);
+            } else {
+                remove(marker);
+            }
         }
     }
 
