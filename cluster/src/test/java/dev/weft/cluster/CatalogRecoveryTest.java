@@ -275,10 +275,7 @@ final class CatalogRecoveryTest {
         makeAHistoryOfSeveralMessages();
         cluster.get(2, "key");
         cluster.stop(2);
-        for (Path segment : CatalogFiles.of(cluster, 2).named("log_.*")) {
-            Files.writeString(
-                    segment, Files.readString(segment, ISO_8859_1).replace("further on", "FURTHER ON"), ISO_8859_1);
-        }
+        damageTheMiddleOfTheHistory(2);
         sendAllButItsEndTo(1, 2);
 
         cluster.stop(0);
@@ -287,6 +284,34 @@ final class CatalogRecoveryTest {
         cluster.launch(0);
         cluster.recover();
         assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
+    /** If it went back, the newest log would be the other's stump. */
+    @Test
+    void aGatewayGivesAllThatItWasSentIfItsOwnCatalogIsOlderThanTheStumpOfAnother() throws IOException {
+        start(3, 0);
+        cluster.stop(1);
+        makeAHistoryOfSeveralMessages();
+        cluster.get(2, "key");
+        sendAllButItsEndTo(1);
+
+        cluster.stop(0, 2);
+        cluster.wipe(0);
+        damageTheMiddleOfTheHistory(2);
+        cluster.withhold((_, _) -> false);
+        cluster.launch(0, 2);
+        await(
+                "all gateways to answer",
+                () -> cluster.whyEmptyGatewayWaits(0).contains("none of them has every confirmed change"));
+        cluster.recover();
+        assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
+    private void damageTheMiddleOfTheHistory(int gateway) throws IOException {
+        for (Path segment : CatalogFiles.of(cluster, gateway).named("log_.*")) {
+            Files.writeString(
+                    segment, Files.readString(segment, ISO_8859_1).replace("further on", "FURTHER ON"), ISO_8859_1);
+        }
     }
 
     /** One message carries 2 MB. */

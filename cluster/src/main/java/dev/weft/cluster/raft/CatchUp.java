@@ -13,8 +13,8 @@ import java.time.Duration;
  * committed with this gateway's help before that, so to go back gives up nothing that it has promised.
  *
  * <p>A gateway that began empty has nothing to go back to. Until it is abreast it holds a <i>fragment</i>, from which a
- * recovery goes on only if no other gateway has a catalog. Nor does one whose log was <i>cut</i> by damage go back, unless
- * another has a whole catalog that is no older than the stump: it would give up what it had promised, for a revision whose
+ * recovery goes on only if no other gateway has a catalog. And while a log is <i>cut</i> by damage, nobody goes back unless
+ * there is a whole catalog that is no older than the stump: confirmed changes would be given up for a revision whose
  * files nobody has kept.
  */
 final class CatchUp {

@@ -69,7 +69,7 @@ final class RejoinRule {
             return new Bound(term, newest.last(), false);
         }
         if (forced && heard.size() >= majority) {
-            if (newest.partWay() && newest.givesWayToAnyOf(all)) {
+            if (newest.partWay() && ReplicaStatus.shouldGoBack(all)) {
                 return new Wait("the gateway at %s was still catching up; try again".formatted(newest.address()));
             }
             // An empty log would found a new cluster, to which none of the nodes' folders belong.

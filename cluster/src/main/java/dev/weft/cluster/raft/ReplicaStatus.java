@@ -58,11 +58,13 @@ record ReplicaStatus(
     }
 
     /**
-     * Whether a recovery should go on from one of these gateways' whole catalogs, rather than from the part that this one has
-     * been sent. It would not if the stump of a cut log were newer, since the newest log is chosen.
+     * Whether those of these gateways that are catching up should go back, for a recovery to go on from a whole catalog. It
+     * would not if the stump of anyone's cut log were newer, since the newest log is chosen.
      */
-    boolean givesWayToAnyOf(List<ReplicaStatus> all) {
-        return all.stream().anyMatch(one -> one.hasWholeCatalog() && (!cut || one.fallback.reaches(fallback)));
+    static boolean shouldGoBack(List<ReplicaStatus> all) {
+        return all.stream()
+                .filter(ReplicaStatus::hasWholeCatalog)
+                .anyMatch(whole -> all.stream().noneMatch(one -> one.cut && !whole.fallback.reaches(one.fallback)));
     }
 
     /** Whether the gateway has all of the catalog that it last had, if need be by going back to before a {@link CatchUp}. */

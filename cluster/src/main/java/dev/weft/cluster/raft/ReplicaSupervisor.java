@@ -167,7 +167,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private void goBack(Replica replica) throws InterruptedException {
         boolean fragment = replica.holdsFragment();
-        if ((fragment || replica.status(clusterId.get()).cut()) && !givesWayToAWholeCatalog()) {
+        if (!ReplicaStatus.shouldGoBack(require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)))) {
             return;
         }
         if (fragment) {
@@ -176,11 +176,6 @@ final class ReplicaSupervisor implements AutoCloseable {
         } else {
             reopenAfter(replica, "it goes back to its catalog from before it began to catch up", folder::undoCatchUp);
         }
-    }
-
-    private boolean givesWayToAWholeCatalog() {
-        List<ReplicaStatus> all = require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways));
-        return all.getFirst().givesWayToAnyOf(all);
     }
 
     private void nameNewVotersIfDue() throws InterruptedException {

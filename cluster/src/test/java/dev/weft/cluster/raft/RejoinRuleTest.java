@@ -7,6 +7,7 @@ import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -113,6 +114,18 @@ final class RejoinRuleTest {
         assertThat(all).noneMatch(one -> MoveRule.setsLogAside(one, moved, all));
     }
 
+    /** At their old addresses the same recovery would go on from the newest log. */
+    @Test
+    @KnownBug(value = "moved-gateways-cannot-give-up-a-commit", failsWith = "the gateway that names the new voters")
+    void gatewaysThatHaveMovedAreRecoveredAlthoughNoLogHasTheLastCommit() {
+        Set<Address> moved = Set.of(gateway(6), gateway(7), gateway(8), gateway(9), gateway(10));
+        ReplicaStatus wentBack = Status.ours(7, 3, 10).knowingOfCommit(22);
+        List<ReplicaStatus> all = List.of(restarted(6, 3, 21), wentBack, restarted(8, 3, 20), wiped(9), wiped(10));
+        assertThat(moved.stream().filter(one -> MoveRule.namesNewVoters(one, moved, all)))
+                .as("the gateway that names the new voters")
+                .containsExactly(gateway(6));
+    }
+
     private static List<ReplicaStatus> with(List<ReplicaStatus> some, ReplicaStatus another) {
         return Stream.concat(some.stream(), Stream.of(another)).toList();
     }
@@ -173,35 +186,39 @@ final class RejoinRuleTest {
         }
 
         ReplicaStatus build() {
-            return build(LogPosition.NONE, last, false, false, false);
+            return build(LogPosition.NONE, LogPosition.NONE, last, false, false, false);
         }
 
         ReplicaStatus catchingUpTo(long leaderTerm, long commitIndex) {
-            return build(new LogPosition(leaderTerm, commitIndex), last, false, false, false);
+            return build(LogPosition.NONE, new LogPosition(leaderTerm, commitIndex), last, false, false, false);
         }
 
         ReplicaStatus cutAt(long stump) {
             LogPosition goal = new LogPosition(term, last.index() + 1);
-            return build(goal, new LogPosition(term, stump), false, false, false);
+            return build(LogPosition.NONE, goal, new LogPosition(term, stump), false, false, false);
+        }
+
+        ReplicaStatus knowingOfCommit(long index) {
+            return build(new LogPosition(term, index), LogPosition.NONE, last, false, false, false);
         }
 
         ReplicaStatus forced() {
-            return build(LogPosition.NONE, last, true, false, false);
+            return build(LogPosition.NONE, LogPosition.NONE, last, true, false, false);
         }
 
         ReplicaStatus caughtUp(boolean leader) {
-            return build(LogPosition.NONE, last, false, true, leader);
+            return build(LogPosition.NONE, LogPosition.NONE, last, false, true, leader);
         }
 
         private ReplicaStatus build(
-                LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
+                LogPosition confirmed, LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
             return new ReplicaStatus(
                     gateway(number),
                     clusterId,
                     FIVE,
                     term,
                     last,
-                    LogPosition.NONE,
+                    confirmed,
                     goal,
                     stump,
                     false,
