@@ -13,3 +13,5 @@
 **Fix.** One side of a plain equality must be a literal that is not NULL. Of fifteen models of ad0d0f4c, the four whose rows have changed are now refused, and the other eleven list the batches that they had.
 
 **Cost.** An older query that compares for equality with a computed constant, such as `current_date`, is no longer plain.
+
+**Second look.** It was only read, for a NULL under a cast. That is refused too.

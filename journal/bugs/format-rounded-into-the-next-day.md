@@ -13,3 +13,5 @@
 **Fix.** What is finer is cut off, also for a timestamp with a zone and for a time of day. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Times before 1970, a time of day and the last moment before summer time were run, and all were right.

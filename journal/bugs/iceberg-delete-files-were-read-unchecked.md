@@ -13,3 +13,5 @@
 **Fix.** `DeleteFileCheck` checks each delete file of Parquet before a split that it applies to, and those columns count as read. Deletions by value were not run, since Weft's connector writes none.
 
 **Cost.** A scan reads the footer and the first page headers of each such file once more, and pages with checksums twice. That was not timed. A delete file whose pages do not fit in memory is refused, as a data file is.
+
+**Second look.** It was only read, for scans that select no column and for deletion vectors, whose checksum the connector compares itself. Nothing was found.

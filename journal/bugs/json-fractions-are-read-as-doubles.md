@@ -10,7 +10,9 @@
 
 **Cause.** They read each number that has a point as a double.
 
-**Fix.** `json_extract` and the other parts of type `json` spell a fraction as `json_parse` does. Elsewhere a number that a double would change is read as a decimal, and a path returns and compares it as a `number`. All others are still doubles, so their results are as they were. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `json_extract` and the other parts of type `json` spell a fraction as `json_parse` does, unless it is spelled as the cast of a double writes it, like `1.0E10`. Elsewhere a number that a double would change is read as a decimal, and a path returns and compares it as a `number`. All others are still doubles, so their results are as they were. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 A path's arithmetic and its methods, such as `floor()`, still work on doubles. So does a `variant`, beyond 38 digits.
 
 **Cost.** Each fraction is parsed twice. `json_extract` gives `1.50` and `1E+2` where it gave `1.5` and `100.0`. `RETURNING boolean` of a long fraction counts as an error, since a `number` has no such cast.
+
+**Second look.** Some sixty expressions on one node tried halves, huge exponents, `json_table`, binary input, and comparisons with NaN and with other types. Digits were lost only where this file says so. A path now finds `0.10000000000000001` unequal to the double 0.1, to which it used to be rounded.

@@ -13,3 +13,5 @@
 **Fix.** The length is at most the value's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** The least and the greatest bigint, letters of several bytes and a padded `char` were run, and all were right.

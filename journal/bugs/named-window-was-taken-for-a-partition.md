@@ -13,3 +13,5 @@
 **Fix.** Both are compared too. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** Both cases were run again, and a grouping by the same row type in other letters is still allowed.

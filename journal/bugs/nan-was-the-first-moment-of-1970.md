@@ -13,3 +13,5 @@
 **Fix.** All three forms of the function fail for NaN, as they do for a number that is out of range, and `TRY` makes it NULL. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** A query that had such a row now fails.
+
+**Second look.** The three forms were run under `TRY` with NaN, and each with an infinity or with 1e300. All gave NULL.

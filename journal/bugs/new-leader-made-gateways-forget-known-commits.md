@@ -15,3 +15,5 @@ While both were catching up, the leader restarted, sent them a little more, and 
 A goal that is dropped or lowered is kept in `cluster/raft/given-up`, as it is when a catch-up is undone. Any entry of a later leader goes beyond that mark, so it never holds a gateway up afterwards.
 
 **Cost.** One more small synced write if a new leader lowers the goal.
+
+**Second look.** It was read for a leader whose mark lies beyond its log or is of an earlier lineage, and for a heartbeat that waits for the disk; neither can happen. The mark that it keeps is one more way for [gateways that have moved to be refused](moved-gateways-cannot-give-up-a-commit.md).

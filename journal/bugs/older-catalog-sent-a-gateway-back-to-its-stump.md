@@ -14,3 +14,5 @@ Both were catching up when the third lost its disk. `weft recover` gave up confi
 **Fix.** It goes back only for a whole catalog that is no older than the stump. Otherwise all that it has is used, which like the stump [may name deleted files](recovery-from-an-old-disk-names-deleted-files.md).
 
 **Cost.** A gateway's status gains a field.
+
+**Second look.** The rule looked only at a gateway's own stump. [Another's stump did the same harm](gateway-went-back-for-the-stump-of-another.md), which was forced and mended.

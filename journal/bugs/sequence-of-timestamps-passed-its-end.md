@@ -13,3 +13,5 @@
 **Fix.** A last step beyond the end is left out. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). `date_diff` itself is left as Trino defines it: it compares the two timestamps' milliseconds.
 
 **Cost.** None.
+
+**Second look.** Falling steps, equal ends and the ends of months were run, and none went beyond its end. A start that is only nanoseconds after the end gives an empty array.

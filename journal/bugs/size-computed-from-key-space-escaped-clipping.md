@@ -13,3 +13,5 @@
 **Fix.** The word must be the whole argument. The two programs now give the same fingerprint.
 
 **Cost.** Such a model trains on to other bits than it would have. By reading, a keyed table whose rows are written as `key_space + 0` is refused with `clip_norm`.
+
+**Second look.** It was only read. The pattern now matches less than before, so no further table is left out of the norm.

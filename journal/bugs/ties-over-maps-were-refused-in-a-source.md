@@ -13,3 +13,5 @@
 **Fix.** That sort leaves rows tied if a column has no order. A `LIMIT` or an `OFFSET` around it is then refused, as it was before.
 
 **Cost.** None.
+
+**Second look.** It was only read, for a `LIMIT` or an `OFFSET` above the sort that leaves rows tied. Both are refused.
