@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 396, 371 are fixed and 25 open.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 401, 375 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -19,6 +19,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
 | LOSS | [A follower with a slow disk acknowledged a new leader's entries without writing them](follower-acknowledged-entries-it-never-wrote.md) |  | fixed |
 | LOSS | [A gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
+| LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
 | LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
@@ -48,6 +49,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
+| HANG | [Gateways that have moved cannot be recovered if no log has a commit that one of them knows of](moved-gateways-cannot-give-up-a-commit.md) |  | **open** |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
 | HANG | [A replica that failed again just after it was reopened needed both other gateways](reopened-replica-could-forget-its-promises.md) |  | fixed |
 | HANG | [A gateway whose replica closed itself after a disk error could stay out until it was restarted](replica-that-closed-itself-never-came-back.md) |  | fixed |
@@ -86,6 +88,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
+| WRONG | [A decimal just beyond the middle of two reals became the farther one](decimal-became-the-farther-real.md) |  | fixed |
 | WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
 | WRONG | [The last moment of a day was formatted as the next day](end-of-a-day-was-formatted-as-the-next.md) |  | fixed |
@@ -128,10 +131,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
+| WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
+| HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |

@@ -15,4 +15,4 @@ A path's arithmetic and its methods, such as `floor()`, still work on doubles. S
 
 **Cost.** Each fraction is parsed twice. `json_extract` gives `1.50` and `1E+2` where it gave `1.5` and `100.0`. `RETURNING boolean` of a long fraction counts as an error, since a `number` has no such cast.
 
-**Second look.** Some sixty expressions on one node tried halves, huge exponents, `json_table`, binary input, and comparisons with NaN and with other types. Digits were lost only where this file says so. A path now finds `0.10000000000000001` unequal to the double 0.1, to which it used to be rounded.
+**Second look.** Dozens of expressions on one node tried halves, huge exponents, `json_table`, binary input, and comparisons with NaN and with other types. Digits were lost only where this file says so. A path now finds `0.10000000000000001` unequal to the double 0.1, to which it used to be rounded.

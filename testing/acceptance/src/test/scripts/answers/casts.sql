@@ -64,3 +64,21 @@ SELECT day FROM written WHERE CAST(day AS date) < DATE '2019-01-01';
 SELECT day FROM written WHERE CAST(day AS date) >= DATE '2021-01-01';
 > day
 > 10000-01-01
+
+-- A huge exponent is not written out.
+SELECT text, TRY_CAST(text AS decimal(10, 2)) AS narrow, TRY_CAST(text AS decimal(30, 2)) AS wide, TRY_CAST(json_parse(text) AS decimal(10, 2)) AS of_json,
+    TRY_CAST(CAST(text AS json) AS decimal(30, 2)) AS of_string, TRY_CAST(CAST(text AS variant) AS decimal(10, 2)) AS of_variant
+FROM (VALUES '0e99999999', '1E-99999999', '1e99999999', '5e-0003') x(text) ORDER BY text;
+> text | narrow | wide | of_json | of_string | of_variant
+> 0e99999999 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00
+> 1E-99999999 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00
+> 1e99999999 | NULL | NULL | NULL | NULL | NULL
+> 5e-0003 | 0.01 | 0.01 | 0.01 | 0.01 | 0.01
+
+-- A decimal becomes the nearest real.
+SELECT CAST(CAST(exact AS real) AS bigint) AS nearest FROM (VALUES -16777217.000000001, 16777217.000000000, 16777217.000000001, 16777218.999999999) x(exact) ORDER BY exact;
+> nearest
+> -16777218
+> 16777216
+> 16777218
+> 16777218

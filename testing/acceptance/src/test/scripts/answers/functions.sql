@@ -112,3 +112,9 @@ SELECT cardinality(sequence(TIMESTAMP '2020-01-01 00:00:00.000900', TIMESTAMP '2
 SELECT TRY(from_unixtime(nan())) AS plain, TRY(from_unixtime(nan(), 'UTC')) AS zoned, TRY(from_unixtime(nan(), 1, 0)) AS shifted;
 > plain | zoned | shifted
 > NULL | NULL | NULL
+
+-- A value within the bounds is in one of the buckets, however wide those are.
+SELECT width_bucket(0, -1e308, 1e308, 2) AS wide, width_bucket(-1e307, 1e308, -1e308, 2) AS falling, width_bucket(5e307, 0, 1e308, 10) AS many,
+    width_bucket(-1e-20, -1, 0, 2) AS near, width_bucket(1e308, -1e308, 1e308, 2) AS beyond;
+> wide | falling | many | near | beyond
+> 2 | 2 | 6 | 2 | 3

@@ -211,7 +211,12 @@ final class RejoinRuleTest {
         }
 
         private ReplicaStatus build(
-                LogPosition confirmed, LogPosition goal, LogPosition stump, boolean forced, boolean caughtUp, boolean leader) {
+                LogPosition confirmed,
+                LogPosition goal,
+                LogPosition stump,
+                boolean forced,
+                boolean caughtUp,
+                boolean leader) {
             return new ReplicaStatus(
                     gateway(number),
                     clusterId,

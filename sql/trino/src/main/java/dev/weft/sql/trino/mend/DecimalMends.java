@@ -1,12 +1,17 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.StandardErrorCode.INVALID_CAST_ARGUMENT;
 import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.Decimals.MAX_PRECISION;
 
+import com.fasterxml.jackson.core.JsonParser;
+import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.DecimalConversions;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.Int128;
+import io.trino.spi.variant.Header;
+import io.trino.spi.variant.Variant;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,7 +22,87 @@ public final class DecimalMends {
     /** An unscaled value below this fits in 128 bits, also if a double has only estimated it. */
     private static final double SURELY_FITS = 1e38;
 
+    /** To round a number takes as long as to write it out, which matters only for exponents of more digits than this. */
+    private static final int QUICK_EXPONENT_DIGITS = 3;
+
     private DecimalMends() {}
+
+    /** The cast would write out a number such as 1e-99999999, which takes minutes and cannot be stopped. */
+    @Mend("type/DecimalCasts.varcharToShortDecimal")
+    public static long ofText(MethodHandle original, Slice text, long precision, long scale, long factor)
+            throws Throwable {
+        return vanishes(text) ? 0 : (long) original.invokeExact(text, precision, scale, factor);
+    }
+
+    @Mend("type/DecimalCasts.varcharToLongDecimal")
+    public static Int128 ofText(MethodHandle original, Slice text, long precision, long scale, Int128 factor)
+            throws Throwable {
+        return vanishes(text) ? Int128.ZERO : (Int128) original.invokeExact(text, precision, scale, factor);
+    }
+
+    @Mend("util/JsonUtil.currentTokenAsJavaDecimal")
+    public static BigDecimal ofJson(MethodHandle original, JsonParser parser, int precision, int scale)
+            throws Throwable {
+        return vanishes(parser.getText())
+                ? BigDecimal.ZERO.setScale(scale)
+                : (BigDecimal) original.invokeExact(parser, precision, scale);
+    }
+
+    @Mend("util/variant/VariantUtil.asJavaDecimal")
+    public static BigDecimal ofVariant(MethodHandle original, Variant value, int precision, int scale)
+            throws Throwable {
+        boolean isText = value.basicType() == Header.BasicType.SHORT_STRING
+                || (value.basicType() == Header.BasicType.PRIMITIVE
+                        && value.primitiveType() == Header.PrimitiveType.STRING);
+        return isText && vanishes(value.getString())
+                ? BigDecimal.ZERO.setScale(scale)
+                : (BigDecimal) original.invokeExact(value, precision, scale);
+    }
+
+    private static boolean vanishes(Slice text) {
+        return (text.indexOfByte((byte) 'e') >= 0 || text.indexOfByte((byte) 'E') >= 0)
+                && vanishes(text.toStringUtf8());
+    }
+
+    /**
+     * Whether a text is a number whose long exponent makes it zero in every decimal.
+     *
+     * @throws TrinoException if that makes it too large for every decimal
+     */
+    private static boolean vanishes(String text) {
+        int exponentStart = Math.max(text.lastIndexOf('e'), text.lastIndexOf('E')) + 1;
+        if (exponentStart == 0 || text.length() - exponentStart <= QUICK_EXPONENT_DIGITS) {
+            return false;
+        }
+        BigDecimal number;
+        try {
+            number = new BigDecimal(text);
+        } catch (NumberFormatException _) {
+            return false;
+        }
+        long wholeDigits = (long) number.precision() - number.scale();
+        if (number.signum() != 0 && wholeDigits > MAX_PRECISION) {
+            throw new TrinoException(
+                    INVALID_CAST_ARGUMENT, "Cannot cast '%s' to DECIMAL. Value too large.".formatted(text));
+        }
+        return wholeDigits < -MAX_PRECISION;
+    }
+
+    /** The cast goes through a double, which may be halfway between two reals although the decimal is nearer to one. */
+    @Mend("spi/type/DecimalConversions.shortDecimalToReal")
+    public static long asReal(MethodHandle original, long value, long factor) throws Throwable {
+        return isAboutHalfwayBetweenReals(value, factor)
+                ? Float.floatToRawIntBits(BigDecimal.valueOf(value)
+                        .divide(BigDecimal.valueOf(factor))
+                        .floatValue())
+                : (long) original.invokeExact(value, factor);
+    }
+
+    /** A double has 29 more bits than a real, and the last two of them may be off here. */
+    static boolean isAboutHalfwayBetweenReals(long value, long factor) {
+        long extraBits = Double.doubleToRawLongBits((double) value / factor) & ((1 << 29) - 1);
+        return Math.abs(extraBits - (1 << 28)) <= 4;
+    }
 
     /** The cast multiplies before it checks the precision, so a product that wraps round can seem to fit. */
     @Mend("spi/type/DecimalConversions.shortToShortCast")

@@ -118,6 +118,21 @@ public final class FunctionMends {
         return partOfText(original, bytes, from, length);
     }
 
+    /** The width of the bounds can overflow, and rounding can put a value that is just within them outside. */
+    @Mend("operator/scalar/MathFunctions.widthBucket")
+    public static long bucket(MethodHandle original, double value, double from, double to, long buckets)
+            throws Throwable {
+        long bucket = (long) original.invokeExact(value, from, to, buckets);
+        if (value < Math.min(from, to) || value >= Math.max(from, to)) {
+            return bucket;
+        }
+        if (Double.isInfinite(buckets * (to - from))) {
+            double shrink = 0x1p-66;
+            bucket = (long) original.invokeExact(value * shrink, from * shrink, to * shrink, buckets);
+        }
+        return Math.clamp(bucket, 1, buckets);
+    }
+
     /** With nothing to take away, the function would keep the duplicates. */
     @Mend("operator/scalar/ArrayExceptFunction.except")
     public static Block arrayExcept(

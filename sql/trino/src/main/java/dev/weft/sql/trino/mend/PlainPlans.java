@@ -15,6 +15,7 @@ import static io.trino.type.IntervalYearMonthType.INTERVAL_YEAR_MONTH;
 
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
 import io.trino.sql.ir.Call;
@@ -88,8 +89,9 @@ public final class PlainPlans {
                     case IsNull test when test.value() instanceof Reference -> true;
                     // This is how a literal such as 0.5 comes to be compared with a double.
                     case Cast cast
-                    when cast.expression() instanceof Constant literal && literal.type() instanceof DecimalType ->
-                        FLOATING.contains(cast.type());
+                    when cast.expression() instanceof Constant literal
+                            && literal.type() instanceof DecimalType decimal ->
+                        cast.type().equals(DOUBLE) || (cast.type().equals(REAL) && !wasRoundedTwice(literal, decimal));
                     case Cast cast ->
                         isCastFreely(cast.type())
                                 && isCastFreely(cast.expression().type())
@@ -114,6 +116,11 @@ public final class PlainPlans {
             return call.arguments().stream().anyMatch(side -> !FLOATING.contains(side.type()) && isKnownValue(side));
         }
         return isOperatorName(name) || FUNCTIONS.contains(name);
+    }
+
+    private static boolean wasRoundedTwice(Constant literal, DecimalType type) {
+        return literal.value() instanceof Long value
+                && DecimalMends.isAboutHalfwayBetweenReals(value, Decimals.longTenToNth(type.getScale()));
     }
 
     private static boolean isKnownValue(Expression expression) {

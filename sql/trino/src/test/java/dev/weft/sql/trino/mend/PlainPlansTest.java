@@ -5,8 +5,10 @@ import static io.trino.metadata.OperatorNameUtil.mangleOperatorName;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DateType.DATE;
+import static io.trino.spi.type.DecimalType.createDecimalType;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.IntegerType.INTEGER;
+import static io.trino.spi.type.RealType.REAL;
 import static io.trino.spi.type.TimestampType.TIMESTAMP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +98,15 @@ final class PlainPlansTest {
         Expression unknown = new Constant(BIGINT, null);
         assertThat(List.of(unknown, new Cast(new Constant(INTEGER, null), BIGINT), call("abs", BIGINT, unknown)))
                 .noneMatch(value -> PlainPlans.isPlain(new FilterNode(ID, TABLE, call(EQUAL, BOOLEAN, K, value))));
+    }
+
+    @Test
+    void norIsADecimalThatMayHaveBecomeAnotherReal() {
+        var type = createDecimalType(17, 9);
+        assertThat(List.of(16777217_000000001L, 16777216_500000000L))
+                .map(value -> new IsNull(new Cast(new Constant(type, value), REAL)))
+                .map(test -> PlainPlans.isPlain(new FilterNode(ID, TABLE, test)))
+                .containsExactly(false, true);
     }
 
     private static Expression call(String name, Type result, Expression... arguments) {

@@ -1,0 +1,15 @@
+# A decimal just beyond the middle of two reals became the farther one
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/casts.sql`, `PlainPlansTest.norIsADecimalThatMayHaveBecomeAnotherReal`
+
+**How it showed.** `CAST(DECIMAL '16777217.000000001' AS real)` was rounded down. The tests were not run without the fix.
+
+**Cause.** A decimal of up to 18 digits is first rounded to a double, which can be exactly that middle.
+
+**Fix.** Near the middle it is rounded once, from its digits. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** An older model's query that casts such a literal to a real is no longer [plain](older-batches-are-listed-from-mended-rows.md).

@@ -1,0 +1,15 @@
+# width_bucket put a value that was within its bounds outside them
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Reproduction:** none
+- **Test:** the script `answers/functions.sql`
+
+**How it showed.** `width_bucket(0, -1e308, 1e308, 2)` gave 0. The script was not run without the fix.
+
+**Cause.** The distance of the bounds overflows, as can its product with the number of buckets. By reading, rounding also put a value just below the upper bound beyond it.
+
+**Fix.** Such bounds are scaled down first, and a value within them gets one of the buckets within. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). At the border of two buckets it is still the arithmetic of doubles that decides.
+
+**Cost.** None.
