@@ -17,3 +17,5 @@ The same covers withdrawals, the deletion of many files in one request, and a co
 Two other ways were thought through. A spare manifest for every folder does nothing for Iceberg. `If-Match` on a deletion is safe only where the store honours it, and does nothing against a late commit.
 
 **Cost.** Availability. A broken connection or a server's error during a commit to an Iceberg table on S3, or during its drop, leaves a marker, and so may a cancellation in the middle of such a request. The table works as before, but after its drop [the name is refused](dead-change-blocks-an-iceberg-tables-name.md) until that file is deleted by hand. Before, only a gateway's death did that. A folder of Parquet merely keeps the empty file. A creation has no marker, so by reading its late request can still [bring back a dropped table without its files](unconfirmed-table-outlives-its-gateway.md); it overwrites nothing.
+
+**Second look.** It was only read: for a commit or a deletion that another thread sends, for a withdrawal within a commit, which has a marker of its own, and for a drop that would delete a marker which has stayed. None was found.
