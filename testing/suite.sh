@@ -81,7 +81,9 @@ start_part() {
     while (($(parts_running) >= width)); do sleep 1; done
     touch "$logs/$name.running"
     (
-        local began=$SECONDS verdict=ok
+        local began=$SECONDS verdict=ok maven_launcher=
+        # Linux shares the processors among sessions, and each node has one. So a part whose clusters live in its own JVM needs one too.
+        [[ $* == *testing/acceptance* ]] || ! command -v setsid >/dev/null || maven_launcher='setsid -w'
         maven --no-transfer-progress "-DtempDir=surefire-$name" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
         printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
         rm "$logs/$name.running"

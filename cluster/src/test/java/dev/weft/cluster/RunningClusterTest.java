@@ -16,17 +16,21 @@ import dev.weft.cluster.rpc.Secret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Three gateways and four workers, which each test leaves as it found them. */
+@Isolated("It expects a sound cluster, and the tests of faults would start and stop theirs in the same JVM")
 final class RunningClusterTest {
     private static final int NODES = 7;
     private static TestCluster cluster;
@@ -51,15 +55,18 @@ final class RunningClusterTest {
 
     @Test
     void concurrentUpdatesLoseNothing() {
+        List<Future<?>> updates = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int update = 0; update < 70; update++) {
                 Catalog catalog = cluster.catalog(update % NODES);
-                threads.execute(() -> catalog.update(snapshot -> Transaction.on(snapshot)
+                updates.add(threads.submit(() -> catalog.update(snapshot -> Transaction.on(snapshot)
                         .requireUnchanged("counter")
                         .put("counter", snapshot.get("counter", Integer.class).orElse(0) + 1)
-                        .build()));
+                        .build())));
             }
         }
+        // An update that was refused must not be taken for one that was lost.
+        assertThat(updates).allSatisfy(Future::get);
         assertThat(cluster.catalog(0).snapshot().get("counter", Integer.class)).contains(70);
     }
 
