@@ -185,3 +185,8 @@ The outside checker timed only five of its faults. Only the last run has the las
 
 After storms and the recovery, a commit took up to 19 s and a read up to 46 s, which includes the wait at gateways that were starting.
 The clients' errors in the outside checker's records, and the errors in the logs of the first two runs, showed no other bug.
+
+### The suite from a cold start
+
+On 2514f05a the suite ran in a fresh clone with an empty Maven cache, beside other work, and took 22 minutes: 2,409 passed, 28 were skipped for known bugs, and one failed.
+That was [a read which got no answer for 5 s](testing.md#tests-that-failed-only-now-and-then) in a starved JVM. The machine used at most 55 GB of memory. The 162 reproductions have not all been run again since a77b0936.
