@@ -179,9 +179,12 @@ earlier waits for its thread, and both cases keep their exit statuses.
 Repeating `CatalogRecoveryTest` on busy cores showed two more faults of the system, and changed no test. One is [a won election that was taken for a failed disk](bugs/won-election-was-taken-for-a-failed-disk.md). The other is that a closed node's last
 probe of its disk could still make its file, so that twice the node's folder could not be deleted. Closing now waits up to 5 s for that probe.
 
-`RunningClusterTest.concurrentUpdatesLoseNothing`, which is older than these fixes, once counted 69 for 70. Nothing was lost: the log showed that one update had been refused, since its first read got no answer for 5 s, and the test dropped that exception.
-It now reports it, and still fails for it. We found no lock that the read waits for, and infer that its JVM was starved. Linux shares the processors among sessions. Each node has one, but 27 JVMs of the suite shared one, among them that of the `cluster` module
+`RunningClusterTest.concurrentUpdatesLoseNothing`, which is older than these fixes, once counted 69 for 70. Nothing was lost: the log showed that one update had been refused, since one of its reads got no answer for 5 s, and the test dropped that exception.
+It now reports it, and still fails for it. We found no lock that the read could wait long for, and infer that its JVM was starved. Linux shares the processors among sessions. Each node has one, but 27 JVMs of the suite shared one, among them that of the `cluster` module
 with four clusters inside. The parts without real processes now have a session each, and that class no longer runs beside the tests of faults. No limit or workload changed.
+A reviewer who did not write this read it and the log. The test is stricter than before, since any refusal now fails it, and a part's exit status and the clean-up still work through `setsid`. But the cause is not shown, and the change only takes load away.
+The log has a follower whose last call to the leader timed out, and no word of what the leader was doing; the other clusters of that JVM went on logging meanwhile. Reading found no fault in the product, only little slack: a follower's readers share one call at a time,
+so four slow calls in a row use up their 5 s. If the test fails again on its own, suspect the product.
 
 Surefire used to hand the classes of one large part to five JVMs as they became free. So which classes shared a cluster, and in what order, changed from run to run, and a run that passed said little about the next.
 Each package is now a part, and runs its classes in the order of their names.

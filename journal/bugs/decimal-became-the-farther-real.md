@@ -13,3 +13,5 @@
 **Fix.** Near the middle it is rounded once, from its digits. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** An older model's query that casts such a literal to a real is no longer [plain](older-batches-are-listed-from-mended-rows.md).
+
+**Second look.** By reading, the margin covers both roundings of the double, and the exact division always ends. The same number was also run through a long decimal, JSON, a `variant`, a `number` and a text, and each gave the nearest real.

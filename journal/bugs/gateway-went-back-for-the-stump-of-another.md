@@ -15,3 +15,5 @@
 A gateway still goes back if the damaged one does not answer at that moment. What it had been sent is then in `cluster/abandoned-*`.
 
 **Cost.** Before it goes back, a gateway waits up to two seconds for the others' answers.
+
+**Second look.** By reading, the rule holds for two stumps, for an empty one and for a fragment, and a gateway is waited for under the same rule by which it goes back. But a stump that has also lost its mark [still passes for whole](stump-without-its-mark-passes-for-whole.md), which a test now shows.

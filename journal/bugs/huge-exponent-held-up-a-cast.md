@@ -13,3 +13,5 @@
 **Fix.** These casts look at a long exponent first. What is too small for every decimal is zero, and what is too large fails. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). A text that spells out millions of digits was not tried.
 
 **Cost.** A text is searched for an exponent before it is cast.
+
+**Second look.** By reading, no number that a decimal can hold or round to is taken for zero or refused. A load and the long fractions of JSON bound the exponent themselves, and a `number` literal with such an exponent was refused when run.

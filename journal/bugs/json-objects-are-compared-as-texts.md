@@ -15,4 +15,4 @@ As before, one number in two spellings, such as `1.5` and `1.50`, makes two valu
 
 **Cost.** `json_extract` holds the keys of an object that it returns: on the smallest heap a million passed, and eight million were refused. Users get these texts with their keys in another order. A value that was stored unsorted stays so, and no longer equals the expression that made it until it has passed through `json_parse(json_format(...))`.
 
-**Second look.** Nested objects, long members, escapes, texts that break off and 100,000 levels were tried on one node; the last are refused. But `json_extract('[1.0E10]', '$[0]')` differs from `JSON '1.0E10'`, which is spelled `1.0E+10`. So the two spellings can come from one text, also for `1.0E-5` and `-0.0`.
+**Second look.** Nested objects, long members, escapes, texts that break off and 100,000 levels were tried on one node; the last are refused. But `json_extract('[1.0E10]', '$[0]')` differs from `JSON '1.0E10'`, which is spelled `1.0E+10`. So [the two spellings can come from one text](one-json-number-gets-two-spellings.md), also for `1.0E-5` and `-0.0`.

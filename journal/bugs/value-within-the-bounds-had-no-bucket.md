@@ -13,3 +13,5 @@
 **Fix.** Such bounds are scaled down first, and a value within them gets one of the buckets within. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). At the border of two buckets it is still the arithmetic of doubles that decides.
 
 **Cost.** None.
+
+**Second look.** By reading, bad arguments are still refused first, and the scaling is enough for any number of buckets. Falling bounds, a value on either bound and 2^63 - 2 buckets between the widest bounds were run, and nothing was found.

@@ -289,6 +289,23 @@ final class CatalogRecoveryTest {
     /** If it went back, the newest log would be the other's stump. */
     @Test
     void aGatewayGivesAllThatItWasSentIfItsOwnCatalogIsOlderThanTheStumpOfAnother() throws IOException {
+        leaveOneEmptyOneCatchingUpAndOneCut();
+        recoverOnceAllAnswer();
+        assertThat(cluster.get(0, "key")).contains("further on");
+    }
+
+    @Test
+    @KnownBug(value = "stump-without-its-mark-passes-for-whole", failsWith = "the change that was sent")
+    void aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog() throws IOException {
+        leaveOneEmptyOneCatchingUpAndOneCut();
+        for (Path mark : CatalogFiles.of(cluster, 2).named("confirmed")) {
+            Files.delete(mark);
+        }
+        recoverOnceAllAnswer();
+        assertThat(cluster.get(0, "key")).as("the change that was sent").contains("further on");
+    }
+
+    private void leaveOneEmptyOneCatchingUpAndOneCut() throws IOException {
         start(3, 0);
         cluster.stop(1);
         makeAHistoryOfSeveralMessages();
@@ -298,13 +315,15 @@ final class CatalogRecoveryTest {
         cluster.stop(0, 2);
         cluster.wipe(0);
         damageTheMiddleOfTheHistory(2);
+    }
+
+    private void recoverOnceAllAnswer() {
         cluster.withhold((_, _) -> false);
         cluster.launch(0, 2);
         await(
                 "all gateways to answer",
                 () -> cluster.whyEmptyGatewayWaits(0).contains("none of them has every confirmed change"));
         cluster.recover();
-        assertThat(cluster.get(0, "key")).contains("further on");
     }
 
     private void damageTheMiddleOfTheHistory(int gateway) throws IOException {
