@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** HANG
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ResultSlotsTest.fiveUsersWhoReadSlowlyDoNotHoldUpEverybody`
 - **Known issue:** Five users who read large results slowly can keep everyone else's large results on that gateway waiting. Ten can do so with scans, and four with large joins. An administrator can end their statements with `system.runtime.kill_query`.

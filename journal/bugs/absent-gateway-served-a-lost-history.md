@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B21, which holds now
 - **Test:** `CatalogRecoveryTest.aGatewayThatMissedARecoveryNeverShowsItsHistoryAndRejoins`
 

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** I4, which holds now
 - **Test:** `ShortOfMemoryTest.anEarlyIterationThatCannotFitIsRefusedUnlessItIsPast`, `ShortOfMemoryTest.theLeastBudgetThatIsAcceptedHoldsAllOperandsOfAFormula`, `WideValuesTest.aLargeBatchOfLargeBagsTrains`
 

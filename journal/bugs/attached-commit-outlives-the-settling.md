@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `WriteOutcomesTest.theSettlingFailsUntilACommitToAnAttachedCatalogHasEnded`, and the tests of records in that class
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** case c of F6, which holds now
 - **Test:** `RankingTest.tellsApartProbabilitiesThatAFloatWouldNot`
 

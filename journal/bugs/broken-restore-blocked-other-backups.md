@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** E31, which holds now
 - **Test:** `RestoreRulesTest.anyBackupCanFollowARestoreThatBrokeOff`, `RestoreRulesTest.whatAnEarlierReleaseLeftOfABrokenRestoreGoes`
 

@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none
 - **Test:** `WriteOutcomesTest.theSettlingFailsUntilAProcedureOfAnAttachedCatalogHasEnded`
 

@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** a search of the engine for wrong answers
 - **Reproduction:** none
 - **Test:** the script `answers/functions.sql`
 

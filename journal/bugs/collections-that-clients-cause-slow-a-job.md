@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the check of the promises
 - **Reproduction:** none
 - **Test:** `TokenBucketQuotaTest.aQueryThatKeepsTheCollectorBusyTakesAtMostAQuarterInAll`, which shows the quota's part on a made-up clock
 - **Known issue:** A client who keeps sending statements that fill a node's heap can slow a job many times over, though each of them fails by itself and nothing is lost. Use dedicated gateways, against statements that do it while they are planned, and find the sender in `system.runtime.queries`.

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `FullHeapTest.largeConstantsAreRefusedOnlyIfThePlanWouldKeepThem`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `AttachedConnectorsTest.aConnectorThatIsStillBeingMadeIsNotShutDownForANewerVersion`
 

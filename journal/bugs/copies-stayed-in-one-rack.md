@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B12, which holds now
 - **Test:** `StoreNodeTest.copiesSpreadOverTheRacksAgainWhenARackReturns`, `StoreNodeTest.newFilesSpanRacksOfUnequalSize`, `StoreSimulationTest`
 

@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none; the documents admitted it
 - **Test:** `StartingTest.copiesWithoutAnIdentityAreRefusedAndLeftAlone`
 

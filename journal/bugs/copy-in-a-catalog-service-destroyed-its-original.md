@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aCopyThatACatalogServiceKnowsNeverTouchesItsOriginal`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** WRONG
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `CsvSnifferTest.refusesAFileOfTextsThatHasNoHeader`, `UnloadTest.oddNamesComeBackIntoANewTableToo`
 - **Known issue:** When `weft load` creates a table from CSV that has no header and begins with a row of plain words, it may take that row for the column names; give `--columns`. It may also ask for `--header` or `--delimiter ,` for a file of `weft unload` with unusual names; Parquet and JSON Lines have neither doubt.

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none
 - **Test:** `DamagedMessagesTest.noFlippedBitGoesUnnoticed`
 

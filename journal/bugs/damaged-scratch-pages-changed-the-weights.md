@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** I1, which holds now: both files were damaged on both nodes, and both jobs reached the quiet fingerprint in their second attempt
 - **Test:** `PagedRowsTest`, `ClusterFeedsTest.sampledRowsThatComeBackDamagedFromTheirMappedFileAreNotFed`, and its two neighbours
 

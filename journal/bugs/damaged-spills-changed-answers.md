@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `CheckedSpillerTest`
 

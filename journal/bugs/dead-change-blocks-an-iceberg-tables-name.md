@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.norDoesWhatOneLeftInAnIcebergTable`
 - **Known issue:** If a gateway dies, or loses a request to S3, while it changes or drops an Iceberg table in an attached folder, a new table of that name is refused after the drop. Wait 15 minutes, and delete the empty file that the error names.

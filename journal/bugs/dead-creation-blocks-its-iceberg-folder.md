@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aCreationWhoseGatewayDiedLeavesItsFolderFreeForTheNext`
 - **Known issue:** If a gateway dies during `CREATE TABLE AS` in an attached Iceberg folder, no table is made and nothing is lost, but the statement is refused from then on. Delete the folder that the error names.

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aFolderOfParquetThatIsMadeDuringAnUnfinishedDropOutlivesIt`, `OtherPeoplesFilesTest.whatDeadGatewaysLeftInAFolderOfParquetBlocksNoStatement`
 

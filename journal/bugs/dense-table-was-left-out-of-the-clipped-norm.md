@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none; the outside check pointed to the place by reading
 - **Test:** `StandardNetworkTest.aDenseTableCountsTowardsTheClippedNormBesideAKeyedOneOfItsFamily`
 

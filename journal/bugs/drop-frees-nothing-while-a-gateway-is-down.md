@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `StoreNodeTest.aDropFreesItsSpaceWhileAGatewayIsDown`
 - **Known issue:** While a gateway is down, dropping a table or a model that is older than its outage frees no space, even on a full disk. Bring that gateway back, or replace or drain it.

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none; the outside check listed it among the admitted faults
 - **Test:** `UnattendedTest.withoutAMajorityListingsFailWithinTheDocumentedTimeAndJobsAreStillShown`
 

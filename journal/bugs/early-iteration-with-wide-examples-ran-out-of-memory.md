@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none; it is a cousin of I4
 - **Test:** `ShortOfMemoryTest.anEarlyIterationWithWideExamplesRunsWithinAnyBudgetThatIsAccepted`
 

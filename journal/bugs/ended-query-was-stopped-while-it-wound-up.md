@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the check of the promises
 - **Reproduction:** none
 - **Test:** `CheckpointAgentTest.aLoopThatWindsSomethingUpRunsToItsEnd`
 

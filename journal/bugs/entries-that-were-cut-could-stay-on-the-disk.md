@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `ReplicaTest.anImageIsRefusedIfTheEntriesThatItContradictsCannotBeCut`, `ReplicaTest.entriesThatWereCutDoNotComeBackInThePlaceOfTheirSuccessors`
 

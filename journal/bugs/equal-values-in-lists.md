@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** D10, which holds now
 - **Test:** the scripts `answers/lists.sql` and `answers/subqueries.sql`
 

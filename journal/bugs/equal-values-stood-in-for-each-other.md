@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** a developer, while fixing another bug
 - **Reproduction:** none
 - **Test:** the script `answers/equalities.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `ModelTransactionsTest.thoseThatWriteAreRefusedAndThoseThatReadSeeTheSnapshot`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the check of the promises
 - **Reproduction:** none
 - **Test:** `ExchangeTest.aClientsMistakeIsNotAnsweredAsAFaultOfTheGateway`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B5, which holds now
 - **Test:** `GatewayDiskTest.aStartThatFailsOnEveryGatewayKeepsTheLogsAndIsTriedAgain`, `CatalogFolderTest`, `DamagedCatalogTest`
 

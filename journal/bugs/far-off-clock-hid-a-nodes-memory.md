@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `SharingTest.theMemoryOfBusyWorkersIsWatched`, `SharingTest.thatNeedsNoToken`
 

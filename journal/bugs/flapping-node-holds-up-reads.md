@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the fault campaign
 - **Reproduction:** none
 - **Test:** `FailureDetectorTest.aMemberThatKeepsFallingSilentIsTakenForDown`, which shows the cause and times no query
 - **Known issue:** While a node keeps falling silent for under 4.5 s at a time, queries that use it can take 20 s instead of two. Their answers are right. Stop that node, and queries go on without it.

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** WRONG
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aVersionThatItsCatalogServiceNeverCommittedIsNotRead`
 - **Known issue:** If an Iceberg table belongs to a catalog service but is attached by its `location`, Weft reads its highest numbered version, which may be one whose commit has failed or is still under way. Attach the service instead.

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `HostileClientsTest.aLongStatementThatTheEngineHasForgottenHoldsNoMemory`
 

@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** I2, which holds now
 - **Test:** `TemporaryFileTest.takesTheRoomOfMappedMemoryBeforeItIsUsed`, `StoreNodeTest.aReadErrorOnEveryHolderIsNoLoss`
 

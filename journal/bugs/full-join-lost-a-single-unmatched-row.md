@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** a comparison with DuckDB
 - **Reproduction:** none
 - **Test:** the script `answers/joins.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ClonedGatewayTest.aGatewayThatIsResumedFromASnapshotOfItsMemoryUndoesNoCommit`
 - **Known issue:** A gateway that is resumed from a snapshot of its running machine, memory and all, forgets what it has confirmed since, and those changes can be lost. Boot a restored machine afresh.

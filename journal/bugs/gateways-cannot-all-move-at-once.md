@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `CatalogRecoveryTest.allGatewaysMoveToOtherAddressesAtOnce`, `RejoinRuleTest.gatewaysThatHaveMovedGoOnOnlyIfAllAnswerAndMostHaveTheirDisksAndNoOldOneRuns`
 

@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `CredentialsTest.aUserGetsInBesideAGuesserAtHerAddressWhoConnectsAnewForEachGuess`, `CredentialsTest.norDoTheyAtTheGuessersOwn`
 - **Known issue:** While someone floods a gateway with wrong passwords, for her or for many other users, from a user's own address, as behind one load balancer, her new connections may get HTTP 503. Open connections are not affected, nor are other addresses unless the flood comes from dozens of them; limit the rate of connections at the balancer.

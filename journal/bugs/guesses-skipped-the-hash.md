@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G23, which holds now
 - **Test:** `CredentialsTest.aFullLineTurnsAGuesserAwayWhetherTheGuessIsRightOrWrong`, `CredentialsTest.aUsersNewConnectionGoesAheadOfThoseThatGuessHerPassword`
 

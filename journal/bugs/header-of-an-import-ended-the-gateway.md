@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G19, which holds now
 - **Test:** `FullHeapTest.aHeaderOfMillionsOfObjectsIsNotReadIntoATree`
 

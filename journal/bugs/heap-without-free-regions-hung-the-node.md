@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `FullRegionsTest`, `FullHeapExitTest.soDoesAHeapThatHasFreeBytesButNoFreeRegion`
 

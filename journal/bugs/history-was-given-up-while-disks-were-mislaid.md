@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H2, which holds now
 - **Test:** `LostDisksTest.aPartOfTheHistoryThatWasMislaidIsBackWithItsCopies`, `LostDisksTest.aLostPartOfTheHistoryHarmsNothingElse`
 

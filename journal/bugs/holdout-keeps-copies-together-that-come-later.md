@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none; it is a cousin of F3
 - **Test:** `CourseOfTrainingTest.aShareDividesTheCopiesOfRowsThatBeginToRepeatAfterTheModelWasCreated`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `JobEndingTest.aSaveThatStandsStillEndsTheAttemptAndIsNamedThoughTheIterationsGoOn`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none; it is a cousin of F7
 - **Test:** `OlderJobTest`, `UpgradeTest.oldFoldersOpenAndTheirJobGoesOn`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** A7, which holds now: a commit after 26 s, on busy cores
 - **Test:** `JobStateMachineTest.aNodeThatReportsButCannotBeCalledIsNamedAndLeftOut`, `FailureDetectorTest.aMemberThatCannotBeCalledIsDownInSpiteOfItsHeartbeats`, `HeartbeatMonitorTest`
 

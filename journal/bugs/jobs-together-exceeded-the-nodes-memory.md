@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** C7, which holds now
 - **Test:** `WideValuesTest.jobsWhoseKeysHaveGrownShareTheNodesMemory`
 

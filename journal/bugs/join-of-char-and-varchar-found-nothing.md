@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** D14, which holds now
 - **Test:** the script `answers/joins.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `CatalogRecoveryTest.aWorkerThatComesAfterAnotherRestartStillShowsUpAnOldDisk`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ArchiveTest.passesOverALaterJava`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** LOSS
 - **State:** open
+- **Found by:** not recorded; it is what another fix left
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.norIsThatOfALodgerOutsideTheCatalog`
 - **Known issue:** If a table outside an attached Iceberg catalog writes its data into the folder of a table in that catalog, and keeps its versions elsewhere, `remove_orphan_files` deletes that data, and so does `DROP TABLE` without a catalog service. Give every table a folder of its own.

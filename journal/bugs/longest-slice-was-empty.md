@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** the script `answers/functions.sql`
 

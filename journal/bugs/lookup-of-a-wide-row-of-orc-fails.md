@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `WideForeignRowsTest.soIsOneInAFileOfOrc`
 - **Known issue:** An Iceberg table of ORC in which very wide rows follow narrow ones can fail a query for memory, even one that picks a single row. Store such a table as Parquet, or give the nodes more memory.

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none; it came with [the rule for logits](logits-that-summed-to-one-were-not-normalised.md), and was in no release
 - **Test:** `models/own-programs.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `FullHeapTest.aSourceOfMillionsOfNumbersInARowIsRefused`
 

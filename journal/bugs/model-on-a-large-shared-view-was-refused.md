@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G4, which holds now
 - **Test:** `HiddenRowsTest.aModelCanBeTrainedOnAViewOfALargeTable`
 

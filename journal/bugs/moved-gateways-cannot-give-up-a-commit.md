@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** HANG
 - **State:** open
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `RejoinRuleTest.gatewaysThatHaveMovedAreRecoveredAlthoughNoLogHasTheLastCommit`
 - **Known issue:** If most gateways have new addresses, and most have also lost their disks or no log has every confirmed change, `weft recover` refuses and says only that the old addresses do not answer. Start them at their old addresses, recover there and then move them; if those are gone, restore a backup into a new cluster.

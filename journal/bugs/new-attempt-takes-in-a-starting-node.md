@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the check of the promises
 - **Reproduction:** none
 - **Test:** `JobStateMachineTest.aNewNodeIsNotTakenInAfterAFaultEitherUntilItsKernelsAreCompiled`, which shows the cause and times no commit
 - **Known issue:** A job that starts, or meets a fault, while a restarted node is still compiling its code runs at that node's pace until it is done. On overloaded cores that cost over a minute without a commit. The weights are right, and the job speeds up by itself.

@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `RightsTest.aNewUserCannotKillAStatementOfADroppedOneOfTheSameName`
 

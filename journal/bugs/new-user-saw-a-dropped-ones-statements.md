@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `RightsTest.aNewUserSeesNoStatementOfADroppedOneOfTheSameName`
 

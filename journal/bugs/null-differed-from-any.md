@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** D7, which holds now
 - **Test:** the script `answers/subqueries.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
 - **Test:** `SamplingTest.aRepeatedVectorIsNumberedWithoutScanningTheOthers`, `RepeatedHashesTest`, `feed/repeated-rows.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded; it is what another fix left
 - **Reproduction:** none
 - **Test:** `ContentAgeTest.anEarlierReleasesBackupKeepsInputsOpen`
 - **Known issue:** After a backup of an earlier release is restored, only owners and administrators see the inputs of its models that read a view, until those are created again.

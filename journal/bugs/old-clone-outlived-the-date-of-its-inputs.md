@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
+- **Found by:** not recorded; it is what another fix left
 - **Reproduction:** none
 - **Test:** `ContentAgeTest.aCloneIsAsOldAsItsOriginalThatHasBeenDropped`
 

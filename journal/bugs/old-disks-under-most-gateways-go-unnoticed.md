@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `CatalogRecoveryTest.gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter`, `CatalogRecoveryTest.aDoubtBindsLaterLeadersAndIsOverruledByTheGatewaysThatRun`, `TimelineTest.anOldDiskLacksAllThatFollowedItHoweverFarItCountsOn`
 

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** J3, which holds now; it depends on timing, so that proves little
 - **Test:** `FullHeapTest.aConstantThatIsCastToWideRowsEndsNoNode`, `FullHeapExitTest.aHeapThatStaysNearlyFullEndsTheProcessOnlyIfNothingCanBeFreed`
 

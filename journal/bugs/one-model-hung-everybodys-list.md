@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G22, which holds now
 - **Test:** `EndlessSourceTest`
 

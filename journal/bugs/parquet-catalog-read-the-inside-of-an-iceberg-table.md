@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** E29, which holds now
 - **Test:** `OtherPeoplesFilesTest.theInsideOfAnIcebergTableIsNotReadAsParquet`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `LoadTest.parquetLosesNoSpacesToAShortColumn`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the simulation of training
 - **Reproduction:** none
 - **Test:** `ActivityWatchTest.aPauseOfTheGatewayIsNoStandstillOfItsWork`
 

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `HostileClientsTest.soAreRowsThatAreComputedWhileTheirTaskIsPlanned`
 

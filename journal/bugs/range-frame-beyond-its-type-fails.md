@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `FarDatesTest.aRangeOfMillionsOfYearsHoldsEveryTimestamp`
 - **Known issue:** A window's `RANGE` fails with an overflow if its offset leads beyond what the key's type can hold, as millions of years do for a timestamp. Write `UNBOUNDED` instead.

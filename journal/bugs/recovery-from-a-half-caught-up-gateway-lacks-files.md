@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `InterruptedCatchUpTest`, `CatalogRecoveryTest.aRecoveryFromAGatewayThatWasCatchingUpGoesOnFromBeforeItsAbsence`, `CatalogRecoveryTest.aRecoveryFromAGatewayThatHasCaughtUpLosesNothing`, `ReplicaTest.aCatchUpIsUnfinishedUntilTheLogHasAllThatTheLeaderHadCommittedByItsLastMessage`, `StoreNodeTest.aGatewayThatIsTakenForDownKeepsTheFilesOfTheLogThatItWasSent`
 

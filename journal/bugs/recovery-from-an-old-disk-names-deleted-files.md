@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `OldDiskRecoveryTest.theFileThatTheRecoveredCatalogNamesIsStillThere`
 - **Known issue:** If `weft recover` goes on from an old copy of a gateway's disk, a damaged log, or the part that an empty gateway had been sent, tables and models that have changed since may fail to be read. Restore those from a backup.

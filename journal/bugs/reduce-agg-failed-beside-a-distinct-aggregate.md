@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** the script `answers/groups.sql`
 

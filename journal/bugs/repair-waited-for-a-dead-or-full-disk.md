@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B7, which holds now
 - **Test:** `StoreNodeTest.aHolderWhoseDiskTakesNoCopiesIsReplacedThoughItsProcessLives`, `StoreNodeTest.aDrainPassesOverAFullDiskAndGivesUpOnAFailingOne`, `StoreNodeTest.aDrainEndsBesideADeadDiskOnceTwoOtherMachinesHaveItsFiles`, `StoreSimulationTest`
 

@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the benchmark of a long night
 - **Reproduction:** none; [the long night](../testing.md#a-long-night) shows it
 - **Test:** `IdleMemoryTest.theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds`, which shows that bursts of work still enlarge the heap for garbage; `SteadyHeapTest` for the part that is fixed
 - **Known issue:** On a node of one or two cores, bursts of work enlarge the heap with garbage, and the node keeps that memory. Under a steady load the rest of its memory still grows for hours, by about 1 MB a minute. We have not seen it pass `--memory`, so let each node have all of that.

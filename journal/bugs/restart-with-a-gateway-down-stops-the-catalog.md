@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H4, which is still broken
 - **Test:** `CatalogRecoveryTest.twoGatewaysWithSoundDisksServeWhileTheThirdIsDown`
 - **Known issue:** While one of three gateways is down, restarting a second stops the catalog until the first is back, even if both disks are sound. Bring the first back, start an empty gateway under its name, or run `weft recover`.

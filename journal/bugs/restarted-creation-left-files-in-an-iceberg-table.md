@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aCreationLeavesNoFileOfAnAttemptThatBrokeOff`, `AttachedCatalogsTest.aCopyToS3OutlivesAWorker`
 

@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H13, which holds now
 - **Test:** `LostDisksTest.aRestorePastALostVersionNamesTheGapInTheHistory`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** E5, which holds now
 - **Test:** `OtherPeoplesFilesTest.whatIsNotOfferedIsRefusedBeforeItTouchesAFile`
 

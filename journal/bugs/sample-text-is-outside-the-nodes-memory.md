@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `IdleMemoryTest.theSampleDatasTextKeepsToWhatTheNodeHasOutsideItsHeap`
 - **Known issue:** While the sample catalog `tpch` is read, and for half a minute afterwards, a node can take 300 MB more than its `--memory`. Leave that much to spare on a machine whose users read it.

@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H14, which holds now
 - **Test:** `TemporaryFileTest`, `ArchitectureTest.everyScratchFileKeepsToTheDisksReserve`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `JobEndingTest.aShortIntervalTrainsAlsoIfTheNodesTakeNearlyTwentySecondsToStart`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** HANG
 - **State:** open
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `GatewayDiskTest.gatewaysWhoseSyncsTakeTwoSecondsElectALeader`
 - **Known issue:** While most of three or five gateways take over 1.5 s for each sync, statements that need the catalog may fail. Nothing is lost, and they go on by themselves once the disks are faster.

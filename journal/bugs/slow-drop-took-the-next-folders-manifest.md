@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aSlowDropTakesNoConfirmedFolderOfParquetWithIt`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H1, which holds now: no scan failed, and the sample was drawn on all four workers
 - **Test:** `BackgroundStartsTest`, `JobStateMachineTest.aNodeThatBindsTheProgramForLongHasNotFallenSilent`
 

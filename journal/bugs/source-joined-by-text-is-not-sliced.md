@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `SourceSlicerTest.aSourceWhoseOnlyKeyIsTextIsSlicedToo`
 - **Known issue:** A model's source whose joins need several times the memory for queries fails unless it has their key as a whole number without far outliers. Store the joined rows in a table and train on that, or add nodes.

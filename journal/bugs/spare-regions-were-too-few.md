@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `FullHeapExitTest.itThenStillHasRoomForWhatOtherThreadsHaveBegun`, `FullRegionsTest`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `OperatorTest.aGatewayIsDrainedOnlyWhenItIsDown`
 

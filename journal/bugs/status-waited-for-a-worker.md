@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B25, which holds now
 - **Test:** `NoWorkersTest.theSystemTablesAnswerWhileOtherQueriesWait`
 

@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `JobEndingTest.aStopDuringALongScanForHeldOutRowsLosesNoIteration`
 - **Known issue:** `STOP TRAINING` during a scan for held-out rows that takes over 15 s more ends the job at its last committed version, and drops the iterations since. To keep them, stop the job once `system.jobs` no longer shows "scoring the held-out rows".

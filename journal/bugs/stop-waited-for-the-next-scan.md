@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** C12, which holds now
 - **Test:** `JobEndingTest.aStopSavesAllThatWasComputedFromTheLastSpoolAndCancelsTheNextScan`, `JobEndingTest.aStopEndsAJobWithinSeconds`
 

@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none
 - **Test:** `CheckpointAgentTest.aQueryThatWaitsForAStoppedLoaderGetsItsEntry`
 - **Known issue:** A query can fail with "The query has ended" if another, which needs the same compiled expression or type at that moment, is cancelled and takes over 300 ms more to build it. Run it again.

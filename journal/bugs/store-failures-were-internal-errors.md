@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `StoreErrorsTest`, `LostDisksTest.aRestorePastALostVersionNamesTheGapInTheHistory`
 

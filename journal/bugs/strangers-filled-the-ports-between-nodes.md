@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G20, which holds now; it depends on timing, so that proves little
 - **Test:** `SocketRpcTest.silentStrangersAreFewAndKeepNoPeerOut`
 

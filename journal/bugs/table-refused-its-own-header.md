@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `UnloadTest.oddNamesAndValuesComeBackIntoATableOfTheSameColumns`
 

@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the check of the promises
 - **Reproduction:** none
 - **Test:** `models/versions.sql`
 

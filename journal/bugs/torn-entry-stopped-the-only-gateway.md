@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B11, which holds now
 - **Test:** `LoneGatewayTest`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** WRONG
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** F4, which holds now; also case f of F6
 - **Test:** `models/transform-types.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
+- **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `CatalogOutageTest.aPasswordThatMayHaveBeenChangedGivesNoRights`
 

@@ -3,6 +3,7 @@
 - **Area:** files
 - **Class:** PROMISE
 - **State:** open
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `OtherPeoplesFilesTest.aCreationWhoseFilesWereDeletedIsNeverSeen`
 - **Known issue:** If a gateway dies while it creates a table in an attached folder, just after another table of that name was created and dropped, the new table may be listed though it lacks files, and reading it fails. Drop it if it is Iceberg's, and otherwise delete its folder.

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
 - **Test:** `feed/repeated-rows.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** CRASH
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** C14, which holds now
 - **Test:** `JobFinisherTest`, `LostDisksTest.aLostBestVersionIsNamedAndNothingIsPublishedInItsPlace`
 

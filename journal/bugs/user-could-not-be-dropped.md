@@ -3,6 +3,7 @@
 - **Area:** access
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** G7, which holds now
 - **Test:** `RightsTest.usersRolesAndSchemasCanBeDroppedHoweverMuchNamesThem`
 

@@ -3,6 +3,7 @@
 - **Area:** sql
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** D12, which holds now
 - **Test:** the scripts `answers/lambdas.sql`, `answers/functions.sql` and `answers/casts.sql`
 

@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B6, which holds now
 - **Test:** `StoreNodeTest.aWriteHasTwoCopiesWhileADrainWaitsForAnotherMachine`, `StoreSimulationTest`
 

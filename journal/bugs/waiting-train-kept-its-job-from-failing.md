@@ -3,6 +3,7 @@
 - **Area:** jobs
 - **Class:** HANG
 - **State:** fixed
+- **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `HeapGuardTest`
 

@@ -3,6 +3,7 @@
 - **Area:** models
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none; the outside check found it by reading
 - **Test:** `JobsTest.aResultCountsAsWithheldWithoutItsJobUntilOneIsPublished`
 

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the test suite
 - **Reproduction:** none
 - **Test:** `ReplicaTest.aRequestForAVoteThatIsNoLongerNeededIsNoFailureOfTheDisk`
 

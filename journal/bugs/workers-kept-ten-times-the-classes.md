@@ -3,6 +3,7 @@
 - **Area:** limits
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** H15, which holds now
 - **Test:** `FullHeapTest.workersKeepAsFewCompiledExpressionsAsGateways`
 

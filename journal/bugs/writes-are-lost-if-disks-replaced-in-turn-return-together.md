@@ -3,6 +3,7 @@
 - **Area:** store
 - **Class:** LOSS
 - **State:** open
+- **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `StoreNodeTest.aWriteStaysReadableWhenDisksThatWereMislaidInTurnReturnTogether`, which is expected to fail, and `StoreNodeTest.aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether`
 - **Known issue:** If nodes have taken writes on empty folders, put their disks back one node at a time, and wait each time until `weft status` shows no missing copies. Keep the folders that they ran on: if all disks return at once, those writes cannot be read until a node runs on one of the folders that `weft status` names.

@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** PROMISE
 - **State:** fixed
+- **Found by:** the outside check of ad0d0f4c, among the documents' false statements
 - **Reproduction:** none; the outside check listed it among the documents' false statements
 - **Test:** `StartingTest.aMistakeInTheOptionsEndsWithStatusTwo`
 
