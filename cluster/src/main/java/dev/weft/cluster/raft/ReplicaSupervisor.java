@@ -33,7 +33,12 @@ final class ReplicaSupervisor implements AutoCloseable {
     private static final Duration REOPEN_PAUSE = Duration.ofSeconds(3);
     private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(15);
 
-    /** The system property by which an operator allows the only copy of the log to be cut short where it is damaged. */
+    /**
+     * The system property by which an operator allows the only copy of the log to be cut short where it is damaged. The
+     * gain is that the gateway starts at all. It is off because the damaged change and all after it are lost, with
+     * their files. Set it for one start, when the only gateway refuses its log and the nodes' folders have been copied.
+     * See journal/bugs/only-log-was-cut-silently.md.
+     */
     private static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
 
     /** A change to the folder, made while no replica has it open. It must be safe to repeat. */

@@ -45,7 +45,11 @@ final class PlannerTest {
     private static final Program FULL = network(Collections.nCopies(11, 24_482), 8192);
     private static final Program RACK = network(Collections.nCopies(11, 6110), 8192);
 
-    /** With -Dgolden.rewrite=true the files take the new plans. Read the diff before committing it. */
+    /**
+     * With -Dgolden.rewrite=true the files take the new plans. That saves editing by hand, and is off because the test
+     * then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
+     * covers it; the nearest document is CONTRIBUTING.md.
+     */
     @ParameterizedTest(name = "{0}")
     @CsvSource(
             delimiter = '|',

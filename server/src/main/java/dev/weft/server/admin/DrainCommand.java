@@ -29,6 +29,11 @@ public final class DrainCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NODE", description = "Its address or machine, as weft status shows them, or its id.")
     private String node;
 
+    /**
+     * This frees the terminal, and makes the drain no faster. It is off so that the command's end says that the node
+     * may go. Use it in a script that watches the drain by itself. No journal entry covers it; the nearest document is
+     * docs/commands.md.
+     */
     @Option(names = "--no-wait", description = "Return at once; the drain goes on.")
     private boolean noWait;
 

@@ -28,6 +28,10 @@ public final class RecoverCommand implements Runnable {
     @Option(names = "--secret-file", paramLabel = "FILE", description = "A local cluster's is D/secret.")
     private Path secretFile;
 
+    /**
+     * This lets the command talk to gateways that encrypt, and gains nothing else. It is off because the nodes' own
+     * option is, and must be given exactly when they have that. See journal/tls-links.md.
+     */
     @Option(names = "--encrypt", description = "If the nodes were started with it.")
     private boolean encrypt;
 

@@ -26,6 +26,11 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--exit", description = "Stop after the tour instead of opening a shell.")
     private boolean exit;
 
+    /**
+     * The drill shows a job surviving the loss of a node, and gains nothing else. It is off for no recorded reason but
+     * that it trains the model a second time. Turn it on to see a recovery. No journal entry covers it; the nearest
+     * document is docs/commands.md.
+     */
     @Option(names = "--drill", description = "After the tour, train the model again and kill a node midway.")
     private boolean drill;
 

@@ -43,6 +43,11 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private TextOptions text;
 
+    /**
+     * This keeps folders' names out of the table, which is no gain in speed. It is off because the columns that Hive
+     * keeps in those names would vanish without a word. Turn it on when such a name is not data. See
+     * journal/loading-files.md.
+     */
     @Option(names = "--no-partitions", description = "Makes no columns of folders named COLUMN=VALUE.")
     private boolean ignoresPartitions;
 

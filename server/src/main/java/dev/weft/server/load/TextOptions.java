@@ -23,6 +23,11 @@ final class TextOptions {
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read dates such as 03/04/2026.")
     DateOrder dateOrder = DateOrder.UNKNOWN;
 
+    /**
+     * This loads the good rows of a file that has bad ones. It is off so that a load takes all rows or none, and
+     * finding the bad ones takes a pass of its own, whose time was not measured. Set it for a file with a few faults
+     * that you can mend later. See journal/loading-files.md.
+     */
     @Option(
             names = "--max-bad-rows",
             paramLabel = "N",
@@ -35,6 +40,10 @@ final class TextOptions {
             description = "Where to write those. Default: TABLE.bad-rows.jsonl.")
     Path badRowsFile;
 
+    /**
+     * This admits a header that looks like data, which is no gain in speed. It is off because a file without a header
+     * would lose its first row. Turn it on when the names really are like 2025. See journal/loading-files.md.
+     */
     @Option(names = "--header", description = "The first line names the columns, even if it looks like data.")
     boolean header;
 

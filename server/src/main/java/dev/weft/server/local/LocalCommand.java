@@ -53,6 +53,11 @@ public final class LocalCommand {
         @Option(names = "--gateways", paramLabel = "N", description = "1, 3 or 5. Default: 3, or 1 for fewer nodes.")
         private Integer gateways;
 
+        /**
+         * This keeps clients' planning off the nodes that train, and is off because in a small cluster gateways can
+         * work like the rest. Turn it on to try a large cluster's shape. {@code NodeCommand} has the figures, from
+         * journal/admission.md.
+         */
         @Option(names = "--dedicated", description = "The gateways store and compute nothing.")
         private boolean dedicated;
 
@@ -65,9 +70,18 @@ public final class LocalCommand {
         @Option(names = "--threads", paramLabel = "T", description = "Training threads of each node.")
         private Integer threads;
 
+        /**
+         * Encryption is off because these nodes talk only over loopback, and it made a job 4% slower. Turn it on to try
+         * or to measure an encrypted cluster. See journal/tls-links.md.
+         */
         @Option(names = "--encrypt", description = "Encrypts all that the nodes send each other.")
         private boolean encrypt;
 
+        /**
+         * This saves the wait for the nodes, which was 16 to 29 s for five. It is off so that the next command finds a
+         * cluster that serves. Use it in a script that waits by itself. No journal entry covers the option; the times
+         * are from journal/launching-nodes.md.
+         */
         @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
         private boolean noWait;
 

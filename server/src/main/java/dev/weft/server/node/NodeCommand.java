@@ -67,6 +67,13 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private SecurityOptions securityOptions;
 
+    /**
+     * A dedicated gateway keeps clients' planning off the cores that train. Under an overload on nodes of one core,
+     * before the quota was improved, training kept 64% of its speed with one, against 44% with three gateways that
+     * train, though the lookups' p99 was up to 4.6 s against 2.0 s. It is off because in a small cluster gateways can
+     * store and compute like the rest. Turn it on from a few dozen nodes up, or for gateways of one core under heavy
+     * load. See journal/admission.md.
+     */
     @Option(names = "--dedicated", description = "For a gateway: store and compute nothing. Workers ignore it.")
     private boolean dedicated;
 

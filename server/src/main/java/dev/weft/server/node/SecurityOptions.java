@@ -11,14 +11,30 @@ import picocli.CommandLine.Option;
 
 /** The options that say whom a node lets in, and what it encrypts. Give every node the same. */
 final class SecurityOptions {
+    /**
+     * Encryption keeps the traffic between nodes from being read or replayed. It is off for no recorded reason but its
+     * price: a job on two local nodes was 4% slower, and took 8% more processor time. Turn it on, for all nodes,
+     * wherever others can reach the network between them. See journal/tls-links.md.
+     */
     @Option(names = "--encrypt", description = "Encrypts all that the nodes send each other.")
     private boolean encrypt;
 
+    /**
+     * This spares clients a certificate and a password; what it saves in time was not measured as a whole. It is off
+     * because whoever reaches a gateway then has all rights. Turn it on for a closed network or a benchmark, or behind
+     * a firewall to replace lost passwords. No journal entry covers the option; journal/security.md has what it turns
+     * off, and docs/security.md the advice.
+     */
     @Option(
             names = "--trust-clients",
             description = "No TLS, no passwords, and all rights for everyone, as on loopback. For closed networks.")
     private boolean trustClients;
 
+    /**
+     * An operator's own certificate spares clients a copy of the cluster's, which is no gain in speed. It is off
+     * because the one that follows from the secret needs no further file. Give one if clients already trust its
+     * authority. See journal/security.md.
+     */
     @Option(
             names = "--tls-certificate",
             paramLabel = "FILE",
@@ -28,6 +44,11 @@ final class SecurityOptions {
     @Option(names = "--tls-key", paramLabel = "FILE", description = "Its private key, unless that is in the same file.")
     private Path key;
 
+    /**
+     * This admits requests under further names, which is no gain in speed. It is off because a web page could otherwise
+     * reach a node that asks no password, through a visitor's browser. Give a name such as a load balancer's when
+     * clients use it. No journal entry covers it; the nearest document is docs/security.md.
+     */
     @Option(
             names = "--host-names",
             split = ",",

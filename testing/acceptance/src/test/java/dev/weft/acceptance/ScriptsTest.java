@@ -19,7 +19,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class ScriptsTest {
     private static final Path SCRIPTS = Path.of("src/test/scripts");
 
-    /** With -Dgolden.rewrite=true the scripts take the new output. Read the diff before committing it. */
+    /**
+     * With -Dgolden.rewrite=true the scripts take the new output. That saves editing by hand, and is off because the
+     * test then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
+     * covers it; the nearest document is CONTRIBUTING.md.
+     */
     @ParameterizedTest(name = "{0}")
     @MethodSource("scripts")
     void printsWhatTheScriptSays(String name) throws IOException {

@@ -89,6 +89,11 @@ final class Training implements Callable<Integer> {
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
 
+    /**
+     * With half of their terms zero, products of 128 rows or more were 1.22 to 1.38 times as fast on EPYC machines with
+     * AVX-512. It is off here, although users have it on, because no target is judged with skipped work. Turn it on to
+     * see the samples a second that users get. See journal/skipping-zeros.md.
+     */
     @Option(
             names = "--skip-zeros",
             description =
@@ -106,6 +111,10 @@ final class Training implements Callable<Integer> {
     @Option(names = "--prepare", description = "Only make the table, which later runs with the same seed will use.")
     boolean prepareOnly;
 
+    /**
+     * The peers give figures to compare with, and no gain. They are off because they need PyTorch or Spark, and take
+     * their own time. Turn them on to judge the target for one machine. See journal/desk.md.
+     */
     @Option(
             names = "--peers",
             arity = "0..1",
@@ -114,12 +123,25 @@ final class Training implements Callable<Integer> {
             description = "Afterwards, run these on the same cores: ${COMPLETION-CANDIDATES}. Alone, it means all.")
     List<Peer> peers = List.of();
 
+    /**
+     * A trace shows where each node's time goes; its price was not measured. It is off because it needs a file to write
+     * to. Turn it on to find out why nodes wait. See journal/desk.md.
+     */
     @Option(names = "--trace", description = "Write the last iterations to this file, for ui.perfetto.dev.")
     Path trace;
 
+    /**
+     * Mixed precision was 1.25 to 1.37 times as fast as the first release on 25 to 400 machines. It is off as it is for
+     * users, since it gives other bits. Choose it for a run on several machines. See journal/mixed-precision.md.
+     */
     @Option(names = "--precision", description = "float32 or mixed (default: ${DEFAULT-VALUE}).")
     String precision = "float32";
 
+    /**
+     * This sets the planner's estimates beside the run, and gains no speed. It is off because its planning would count
+     * against the result. Turn it on to check the estimates. No journal entry covers it; the nearest document is
+     * docs/benchmarks.md.
+     */
     @Option(
             names = "--explain",
             description = "Send EXPLAIN ANALYZE TRAIN, and print it. Its own planning is then on the clock too.")

@@ -62,9 +62,17 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--gateways", description = "Three or five.")
     private int gateways = 3;
 
+    /**
+     * This checks the promises in the shape of a large cluster; the gain is coverage, not speed. It is off as it is for
+     * a node. Turn it on after a change to gateways. See journal/fault-campaign.md.
+     */
     @Option(names = "--dedicated", description = "The gateways store and compute nothing.")
     private boolean dedicated;
 
+    /**
+     * This lets the rule on grants be judged; the gain is coverage, not speed. It is off because a local cluster asks
+     * no passwords. Turn it on after a change to sign-ins, rights or TLS. See journal/fault-campaign.md.
+     */
     @Option(names = "--guarded", description = "Encrypt, ask for passwords, and grant and revoke rights throughout.")
     private boolean guarded;
 
@@ -80,22 +88,46 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--storms", description = "The share of episodes with several faults at once.")
     private double stormShare = 0.5;
 
+    /**
+     * This judges restored backups as reads; the gain is coverage, not speed. It is off as an addition to the usual
+     * workload, and no other reason was recorded. Turn it on after a change to backups or to the collection of files.
+     * See journal/fault-campaign.md.
+     */
     @Option(names = "--backups", description = "Also make backups throughout, and restore some in the end.")
     private boolean backups;
 
+    /**
+     * This checks restores that break off; the gain is coverage, not speed. It is off because it needs --backups. Turn
+     * it on after a change to restores. See journal/fault-campaign.md.
+     */
     @Option(
             names = "--break-restores",
             description = "With --backups, kill a node during each of the first three restores.")
     private boolean breaksRestores;
 
+    /**
+     * This puts loads, deletes and exports under faults; the gain is coverage, not speed. It is off as an addition to
+     * the usual workload, and no other reason was recorded. Turn it on after a change to any of them. See
+     * journal/fault-campaign.md.
+     */
     @Option(names = "--chores", description = "Also load, delete, update, optimize and run weft export throughout.")
     private boolean chores;
 
+    /**
+     * This lets the rules on published versions and clones be judged; the gain is coverage, not speed. It is off as an
+     * addition to the usual workload, and no other reason was recorded. Turn it on after a change to versions or tags.
+     * Its runs are in journal/fault-campaign.md.
+     */
     @Option(
             names = "--releases",
             description = "Also publish, tag, restore and clone a model throughout, and read its published version.")
     private boolean releases;
 
+    /**
+     * This puts joins under faults; the gain is coverage, not speed. It is off as an addition to the usual workload,
+     * and no other reason was recorded. Turn it on after a change to how queries are run or restarted. See
+     * journal/fault-campaign.md.
+     */
     @Option(names = "--joins", description = "Also read the tables through joins.")
     private boolean joins;
 
@@ -142,9 +174,19 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--commit-every")
     private int commitEvery = 10;
 
+    /**
+     * This puts the sampling of a source under faults; the gain is coverage, not speed. It is off because the usual
+     * source is small. Turn it on after a change to the feed. No journal entry is about it; the nearest document is
+     * docs/guarantees.md.
+     */
     @Option(names = "--bulk-rows", description = "More rows for the source. With over two million, it is sampled.")
     private int bulkRows;
 
+    /**
+     * This puts vectors of keys under faults; the gain is coverage, not speed. It is off because the usual model is a
+     * small standard network. Turn it on after a change to embeddings. See journal/embeddings.md and
+     * journal/fault-campaign.md.
+     */
     @Option(names = "--embed", description = "The model also learns vectors for keys.")
     private boolean embeds;
 
@@ -157,12 +199,27 @@ public final class Faults implements Callable<Integer> {
             description = "One more option of the model, such as 'residual = true'.")
     private List<String> modelOptions = List.of();
 
+    /**
+     * This puts a program of one's own under faults; the gain is coverage, not speed. It is off because the usual model
+     * is a small standard network. Turn it on after a change to the language or the planner. See
+     * journal/fault-campaign.md.
+     */
     @Option(names = "--program", description = "The model is a hand-written program.")
     private boolean handWritten;
 
+    /**
+     * This shows an import that was confirmed and then lost; the gain is coverage, not speed. It is off as an addition
+     * to the usual workload, and no other reason was recorded. Turn it on after a change to imports. See
+     * journal/fault-campaign.md.
+     */
     @Option(names = "--imports", description = "Each model starts from a file, by weft import.")
     private boolean imports;
 
+    /**
+     * This lets the rule on equal bits judge each layout, and the skipping of zeros; the gain is coverage, not speed.
+     * It is off because the usual run leaves the layout to the planner. Turn it on after a change to layouts or
+     * kernels. See journal/fault-campaign.md.
+     */
     @Option(
             names = "--layouts",
             description = "The models take turns among the layouts, and the run without faults skips no zeros.")

@@ -20,12 +20,19 @@ final class DesignOptions {
     private DesignOptions() {}
 
     static NetworkDesign from(OptionValues values, List<Integer> hidden) {
+        // With residual blocks, 11 hidden layers reached the same loss in 75 to 125 iterations instead of 325 to 425.
+        // They are off because the default network has too few layers for a block, and a step is slower: 83% of the
+        // plain speed on 25 simulated nodes. Turn them on when a deep network learns worse than a shallow one. See
+        // journal/derived-gradients.md.
         boolean residual = values.flag("residual").orElse(false);
         if (!residual && values.has("block_layers")) {
             throw invalid("Option 'block_layers' needs residual = true");
         }
         NetworkDesign design = new NetworkDesign(
                 residual ? values.count("block_layers", BLOCK_LAYERS_MAX).orElse(hidden.size() > 2 ? 2 : 1) : 0,
+                // Normalisation is off without residual blocks. What it gains by itself was not measured, and 'layer'
+                // on every layer left 88% of the plain speed on 25 simulated nodes. Try it on a deep network that
+                // cannot have blocks. See journal/derived-gradients.md.
                 values.choice("normalization", Normalization.class)
                         .orElse(residual ? Normalization.LAYER : Normalization.NONE),
                 values.choice("initial_weights", InitialWeights.class).orElse(InitialWeights.AUTO),
@@ -39,6 +46,9 @@ final class DesignOptions {
 
     /** What a regression estimates, or 0 for the mean. */
     static double quantile(OptionValues values) {
+        // A quantile gives another estimate than the mean, and no gain that could be measured. It is off, so that a
+        // regression estimates the mean. Set it for a bound, such as the day by which nine shipments in ten arrive. No
+        // journal entry covers it; the nearest document is docs/standard-network.md.
         double quantile = values.number("quantile", share -> share > 0 && share < 1, "above 0 and below 1")
                 .orElse(0.0);
         if (quantile > 0 && values.choice("task", Task.class).orElse(null) != Task.REGRESSION) {

@@ -29,6 +29,9 @@ final class InputOptionValues {
         if (!ownProgram && values.has("inputs")) {
             throw invalid("Option 'inputs' names tables for a program of your own, so it needs USING RECURSIVE");
         }
+        // An embedded column gets a learned vector for every key, also for keys that come later; the gain in accuracy
+        // was not measured. It is off until the user names columns, though the standard network embeds text of over 256
+        // values by itself. Name the columns that are keys or bags of keys. See journal/embeddings.md.
         List<String> embed = values.names("embed").orElse(List.of());
         Optional<Integer> size = values.count("embedding_size", EMBEDDING_SIZE_MAX);
         SortedMap<String, List<String>> groups = values.groups("inputs");
@@ -43,6 +46,10 @@ final class InputOptionValues {
                 embed,
                 ownProgram || embed.isEmpty() ? size : Optional.of(size.orElse(EMBEDDING_SIZE_DEFAULT)),
                 groups,
+                // This keeps text of many values as a category of its commonest ones, in place of learned vectors; no
+                // gain was measured. It is off because a category cannot tell the other values apart, or learn a new
+                // one. Set it when only the commonest values matter. See journal/embeddings.md for that problem, and
+                // docs/embeddings.md for the option.
                 values.count("max_categories", VALUES_MAX),
                 values.count("max_terms", VALUES_MAX));
     }

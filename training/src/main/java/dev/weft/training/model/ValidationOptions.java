@@ -41,6 +41,10 @@ public record ValidationOptions(
     private static final int TRAINED_PER_SCORED = 12;
 
     static Optional<ValidationOptions> from(OptionValues values, int batchSize) {
+        // A holdout measures the model on rows that it never trains on, and keeps a bad result from being published:
+        // after a night on corrupt labels the latest version had an AUC of 0.32, and the published one still 0.67. It
+        // is off, for no recorded reason but its price: those rows, and 9 to 16% of a short job's time. Set it for any
+        // model that is trained unattended. See journal/published-versions.md.
         if (!values.has("holdout")) {
             SETTINGS.stream().filter(values::has).findFirst().ifPresent(name -> {
                 throw ModelException.invalid("Option '%s' needs a model that was created with a holdout", name);
@@ -58,8 +62,16 @@ public record ValidationOptions(
         return Optional.of(new ValidationOptions(
                 share,
                 condition,
+                // With 0, each check scores all held-out rows instead of a sample; what that gains in accuracy was not
+                // measured. It is not the default because each check then scans the source: a job took 32.5 to 36.6 s
+                // instead of 13.9 to 15.9. Use it only where every row must count. See journal/published-versions.md.
                 values.whole("holdout_rows", 0, ROWS_MAX).orElse(defaultRows(batchSize)),
                 values.count("validate_every", Integer.MAX_VALUE).orElse(INTERVAL_STEP),
+                // Patience stops a job that no longer improves, and restores its best version: in one trial that had a
+                // loss of 0.472, where the last check had 0.941. The time that it saves was not measured. It is off, so
+                // that a job runs to its target; no other reason was recorded. Set it when the held-out loss turns
+                // upwards. See journal/early-stopping-and-schedules.md, and journal/published-versions.md for the
+                // figures.
                 values.whole("patience", 0, Integer.MAX_VALUE).orElse(0),
                 values.number("min_delta", delta -> delta >= 0, "a number of at least 0")
                         .orElse(0.0),

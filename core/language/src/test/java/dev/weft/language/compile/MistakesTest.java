@@ -28,7 +28,11 @@ final class MistakesTest {
                 .toList();
     }
 
-    /** With -Dgolden.rewrite=true the file takes the new messages. Read the diff before committing it. */
+    /**
+     * With -Dgolden.rewrite=true the file takes the new messages. That saves editing by hand, and is off because the
+     * test then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
+     * covers it; the nearest document is CONTRIBUTING.md.
+     */
     @Test
     void eachIsRefusedWithOneClearLine() throws IOException {
         List<String> actual = new ArrayList<>(List.of(paragraphs().getFirst()));

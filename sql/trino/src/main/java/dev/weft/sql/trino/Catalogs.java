@@ -25,8 +25,10 @@ record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
     private static final String MEMORY = "memory";
 
     /**
-     * The size of the catalog {@code memory}, which exists only if this property is set. Only benchmarks ask for it:
-     * each gateway numbers memory tables by itself, and two would mix their rows on the workers.
+     * The size of the catalog {@code memory}, which exists only if this property is set. It gives benchmarks something
+     * to compare with, and is no faster on the whole: TPC-H took 33.8 s on it, and 19.1 s on stored tables. It is off
+     * because each gateway numbers memory tables by itself, and two would mix their rows on the workers. Set it only
+     * for a benchmark through one gateway. See journal/sql-engine.md.
      */
     private static final Optional<String> MEMORY_SIZE =
             Optional.ofNullable(System.getProperty("weft.memory-catalog-size"));

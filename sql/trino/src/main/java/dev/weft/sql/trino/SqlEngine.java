@@ -167,7 +167,8 @@ public final class SqlEngine implements AutoCloseable {
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
         engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));
-        // The pause meter wakes a hundred times a second, for a figure that nothing here reads.
+        // The pause meter measures the JVM's pauses, and gains nothing else. It wakes a hundred times a second, for a
+        // figure that nothing here reads, so let it run only once something does. See journal/sql-engine.md.
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();
         NodeTrouble.Part.QUERIES.publish(node.membership(), engine::trouble);

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /**
  * Every acknowledged INSERT is there exactly once, whatever befalls the nodes while clients go on inserting. A node takes
- * long to start, so by default only some are victims; with {@code -Ddurability.everyNode} each is in turn.
+ * long to start, so by default only some are victims; with {@code -Ddurability.everyNode} each is in turn. That gains
+ * coverage, at a price in time that was not recorded, so use it after a change to how writes are stored. No journal
+ * entry covers it; the nearest is journal/testing.md.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class DurabilityTest {

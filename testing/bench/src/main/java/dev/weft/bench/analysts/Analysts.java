@@ -63,9 +63,18 @@ public final class Analysts implements Callable<Integer> {
     @Option(names = "--width", description = "Without --model: of the 11 hidden layers of the model to train.")
     int width = 1024;
 
+    /**
+     * This shows what analysts and training cost each other, and gains nothing else. It is off because it starts and
+     * stops a job, and takes three measurements in place of one. Turn it on to judge the quota. See
+     * journal/analysts.md.
+     */
     @Option(names = "--train", description = "Measure the analysts alone, training alone, and then both.")
     boolean train;
 
+    /**
+     * This finds the cluster's capacity, and gains nothing else. It is off because the usual run measures one fixed
+     * rate. Turn it on to compare builds, as journal/tasks-without-http.md does.
+     */
     @Option(
             names = "--find-rate",
             description = "Raise the rate until the lookups' p99 passes 1 s, with --seconds at each.")

@@ -60,9 +60,17 @@ public final class Overload implements Callable<Integer> {
     @Option(names = "--nodes", description = "Of a local cluster, with one thread each.")
     int nodes = 4;
 
+    /**
+     * In one trial with a dedicated gateway, training kept 64% of its speed, against 44% with three that train. It is
+     * off as it is for a node. Turn it on to measure a large cluster's shape. See journal/admission.md.
+     */
     @Option(names = "--dedicated", description = "One local gateway that does not train, instead of three that do.")
     boolean dedicated;
 
+    /**
+     * Pinning gives truer figures, and no speed: nodes that are not pinned flatter gateways that train. It is off
+     * because it needs a core for each node. Turn it on where the machine has those to spare. See journal/admission.md.
+     */
     @Option(names = "--pin", description = "Give each local node one core of its own.")
     boolean pin;
 

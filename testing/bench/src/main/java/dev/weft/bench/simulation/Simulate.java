@@ -44,11 +44,20 @@ public final class Simulate implements Runnable {
             description = "Of the mean core in a large product (default: ${DEFAULT-VALUE}).")
     double gigaflops = 200;
 
+    /**
+     * Mixed precision sends 45% of the bytes. It is off as it is for a model; choose it to simulate one that has it.
+     * See journal/mixed-precision.md.
+     */
     @CommandLine.Option(
             names = "--precision",
             description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     Precision precision = Precision.FLOAT32;
 
+    /**
+     * Residual blocks learn in fewer steps, which this simulator cannot show. It shows their price: 83% of the plain
+     * speed on 25 nodes. They are off as they are for a model; turn them on, or choose a normalisation below, to price
+     * one that has them. See journal/derived-gradients.md.
+     */
     @CommandLine.Option(names = "--residual", description = "Blocks of two layers, with layer normalisation.")
     boolean residual;
 
@@ -57,9 +66,17 @@ public final class Simulate implements Runnable {
             description = "One of ${COMPLETION-CANDIDATES}, if not the network's usual.")
     NetworkDesign.Normalization normalization;
 
+    /**
+     * Clipping gains no speed: it left 93% of the plain speed on 25 nodes. It is off as it is for a model; turn it on
+     * to price one that has it. See journal/derived-gradients.md.
+     */
     @CommandLine.Option(names = "--clip", description = "Clip the gradients by their common norm.")
     boolean clips;
 
+    /**
+     * This was 1.01 to 1.25 times as fast here, on 25 to 400 nodes. It is off as it is for a model, since it may need
+     * more steps; turn it on to see what a cluster would gain. See journal/provisional-update.md.
+     */
     @CommandLine.Option(
             names = "--provisional",
             description = "The provisional update. An iteration then has half of the batch, and two make a step.")
@@ -73,6 +90,10 @@ public final class Simulate implements Runnable {
             description = "A file of recorded speeds (default: those of 100 virtual machines).")
     Path speeds;
 
+    /**
+     * Fixed shares gain nothing but a baseline. It is off because real jobs shift tiles; turn it on to see what
+     * shifting is worth. See journal/pipeline-simulator.md and journal/shifting-tiles.md.
+     */
     @CommandLine.Option(names = "--fixed-shares", description = "Never shift tiles.")
     boolean fixedShares;
 

@@ -10,7 +10,12 @@ import java.util.stream.LongStream;
  * -Dsimulation.seed=S} begins at another seed, and {@code -Dsimulation.replay=S} runs only that one, with its log.
  */
 public final class Seeds {
+    /**
+     * A replay shows what one schedule did, and gains nothing else. It is off because it runs no other schedule. Use it
+     * for a seed that has failed. See journal/simulation.md.
+     */
     public static final boolean REPLAYING = Long.getLong("simulation.replay") != null;
+
     public static final long FIRST = Long.getLong(REPLAYING ? "simulation.replay" : "simulation.seed", 0);
 
     private Seeds() {}

@@ -250,7 +250,9 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
     }
 
     private Location publish(TableMetadata metadata, int number) {
-        // If old versions were deleted, a slow writer could create one of them again and believe that it had committed.
+        // Deleting old versions would save their space; that gain was not measured. It must stay off, because a slow
+        // writer could create one of them again and believe that it had committed. No journal entry covers the setting;
+        // journal/attached-catalogs.md says how a folder commits.
         if (metadata.propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
             metadata = TableMetadata.buildFrom(metadata)
                     .setProperties(Map.of(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "false"))

@@ -74,7 +74,9 @@ public final class IcebergFactory implements ConnectorFactory {
 
     @Override
     public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
-        // The cache goes by names, and a table that is dropped and made again in a folder repeats them.
+        // The cache would save reading a table's metadata again; that gain was not measured. It must stay off, because
+        // it goes by names, and a table that is dropped and made again in a folder repeats them. No journal entry
+        // covers it; the nearest is journal/attached-catalogs.md.
         Map<String, String> settings =
                 new HashMap<>(Map.of("iceberg.metadata-cache.enabled", "false", "bootstrap.quiet", "true"));
         if (properties.containsKey(TYPE)) {
@@ -85,7 +87,9 @@ public final class IcebergFactory implements ConnectorFactory {
             StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
-            // A deletion must be made by the thread that knows whose files it may take.
+            // More threads would delete files side by side; that gain was not measured. They must stay off, because a
+            // deletion must be made by the thread that knows whose files it may take. See
+            // journal/bugs/catalog-service-deletes-foreign-files.md for whose those are.
             settings.put("iceberg.file-delete-threads", "0");
             var service = new ServedTables();
             Connector connector =
@@ -93,6 +97,9 @@ public final class IcebergFactory implements ConnectorFactory {
             return Overlay.of(Connector.class, connector, new OverService(connector, service));
         }
         var folder = new LakeFolder(properties);
+        // Unique locations would keep a new table out of an old one's folder, which is no gain in speed. They must stay
+        // off, because here a table is found by its folder's name. No journal entry covers the setting;
+        // journal/attached-catalogs.md has that design.
         settings.put("iceberg.unique-table-location", "false");
         Connector connector = IcebergConnectorFactory.createConnector(
                 catalog, settings, context, storage(folder), Optional.of(new IcebergHiveMetastoreModule()));

@@ -47,6 +47,9 @@ public final class ParquetFactory implements ConnectorFactory {
             "PARQUET",
             "hive.parquet.time-zone",
             "UTC",
+            // These two caches, of statistics and of listings, would save looking at a folder again; that gain was not
+            // measured. They are always off, and no reason was recorded, nor a case for turning them on. The nearest
+            // entry is journal/attached-catalogs.md, by which the folder's metastore keeps nothing.
             "hive.metastore-stats-cache-ttl",
             "0s",
             "hive.per-transaction-file-status-cache.max-retained-size",

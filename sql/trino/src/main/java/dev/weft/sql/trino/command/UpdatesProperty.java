@@ -26,6 +26,10 @@ public final class UpdatesProperty implements SystemSessionPropertiesProvider {
 
     @Override
     public List<PropertyMetadata<?>> getSessionProperties() {
+        // The gain is that executeUpdate works, and is not one of speed. It is off for other clients because an update
+        // has no rows, so they would lose the result and its warnings. Set it for a client that, like JDBC's driver,
+        // expects no rows from DDL. See journal/published-versions.md, and
+        // journal/bugs/jdbc-update-failed-after-training.md for the driver's default.
         return List.of(PropertyMetadata.booleanProperty(
                 NAME,
                 "Answer CREATE MODEL, TRAIN and STOP TRAINING as updates, which JDBC's executeUpdate accepts. For that driver it is true unless set",

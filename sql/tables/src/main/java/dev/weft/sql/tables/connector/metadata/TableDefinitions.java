@@ -45,7 +45,14 @@ public final class TableDefinitions {
     private static final Pattern PLAIN_NAME = Pattern.compile("[a-z0-9_]{1,128}");
 
     public static final List<PropertyMetadata<?>> PROPERTIES = List.of(
+            // Partitions let a query read only the values that it picks: in a table of 2,526 days, counting one took
+            // 0.27 s and counting all 2.7 s. They are off because they make many small files (4,549 for 207 MB there),
+            // and scans skip files by their bounds anyway. Use them for a large table if most queries pick a few values
+            // of one column. See journal/table-format.md.
             columnList(PARTITIONED_BY, "Columns whose values each get files of their own"),
+            // With buckets a lookup by key reads one bucket; the gain over a table without them was not measured. They
+            // are off because most tables need no layout, and joins do not use them. Give them to a large table whose
+            // rows are looked up by a key. See journal/table-format.md, and docs/tables.md for the advice.
             columnList(BUCKETED_BY, "Columns whose hash picks a row's bucket"),
             PropertyMetadata.integerProperty(
                     BUCKET_COUNT,
