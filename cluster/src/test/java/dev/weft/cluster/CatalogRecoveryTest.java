@@ -294,12 +294,12 @@ final class CatalogRecoveryTest {
         assertThat(cluster.get(0, "key")).contains("further on");
     }
 
-    @Test
-    @KnownBug(value = "stump-without-its-mark-passes-for-whole", failsWith = "the change that was sent")
-    void aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"confirmed", "confirmed|log_(?!0-).*"})
+    void aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog(String lost) throws IOException {
         leaveOneEmptyOneCatchingUpAndOneCut();
-        for (Path mark : CatalogFiles.of(cluster, 2).named("confirmed")) {
-            Files.delete(mark);
+        for (Path file : CatalogFiles.of(cluster, 2).named(lost)) {
+            Files.delete(file);
         }
         recoverOnceAllAnswer();
         assertThat(cluster.get(0, "key")).as("the change that was sent").contains("further on");

@@ -70,18 +70,49 @@ final class LoneGatewayTest {
         assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining(ACCEPT_DAMAGE);
         assertThat(log).hasBinaryContent(bytes);
 
-        System.setProperty(ACCEPT_DAMAGE, "true");
-        try {
-            cluster.start(0);
-        } finally {
-            System.clearProperty(ACCEPT_DAMAGE);
-        }
+        startAcceptingDamage();
         assertThat(cluster.get(0, "key")).contains("whole");
         assertThat(cluster.catalog(0).latest().revision()).isGreaterThan(lostRevision);
         cluster.put(0, "key", "later");
 
         restart();
         assertThat(cluster.get(0, "key")).contains("later");
+    }
+
+    @Test
+    void aLostMarkAloneDoesNotStopIt() throws IOException {
+        cluster.stop(0);
+        Files.delete(files.root().resolve("confirmed"));
+        cluster.start(0);
+        assertThat(cluster.get(0, "key")).contains("whole");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "emptied"})
+    void aLastSegmentThatIsLostTogetherWithTheMarkStopsIt(String damage) throws IOException {
+        restart();
+        cluster.put(0, "key", "vanished");
+        cluster.stop(0);
+        Files.delete(files.root().resolve("confirmed"));
+        if (damage.equals("deleted")) {
+            Files.delete(files.openSegment());
+        } else {
+            Files.write(files.openSegment(), new byte[0]);
+        }
+        assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining(ACCEPT_DAMAGE);
+
+        startAcceptingDamage();
+        restart();
+        assertThat(cluster.get(0, "key")).contains("whole");
+    }
+
+    private void startAcceptingDamage() {
+        System.setProperty(ACCEPT_DAMAGE, "true");
+        try {
+            cluster.start(0);
+        } finally {
+            System.clearProperty(ACCEPT_DAMAGE);
+        }
     }
 
     private void restart() {

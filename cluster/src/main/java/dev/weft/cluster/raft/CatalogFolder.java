@@ -50,6 +50,7 @@ final class CatalogFolder {
     private final Path termFile;
     private final Path votersFile;
     private final Path markFile;
+    private final Path presumedMarkFile;
     private final Path doubtFile;
     private final Path beforeCatchUp;
     private final Path goalFile;
@@ -63,6 +64,7 @@ final class CatalogFolder {
         this.termFile = logs.resolve("raft-meta");
         this.votersFile = logs.resolve("raft-meta.conf");
         this.markFile = root.resolve("confirmed");
+        this.presumedMarkFile = root.resolve("presumed");
         this.doubtFile = root.resolve("doubted");
         this.beforeCatchUp = root.resolve("before-catch-up");
         this.goalFile = beforeCatchUp.resolve("goal");
@@ -108,6 +110,13 @@ final class CatalogFolder {
         DurableFiles.createDirectories(images);
         deleteLeftovers();
         keepCasualties(survey);
+        if (survey.last().reaches(catchUpGoal())) {
+            presumeCutIfUnmarked(survey);
+        }
+        if (survey.confirmed().isEmpty() && !survey.lacksConfirmed()) {
+            // Without a mark, the log would look cut once its last segment has been finished below.
+            ConfirmedMark.write(markFile, LogPosition.NONE);
+        }
         if (survey.image().isPresent()) {
             Path image = survey.image().get().path();
             DurableFiles.replace(image, Files.readAllBytes(image));
@@ -132,6 +141,22 @@ final class CatalogFolder {
         // term in which a replica starts. A forgotten term matters only if its leader wrote an entry, which then names
         // it.
         saveTerm(Math.max(knownTerm, latestTerm(survey)));
+    }
+
+    /** Nothing shows that a history without its mark is whole, and that must outlast the making of a new mark. */
+    private void presumeCutIfUnmarked(FolderSurvey survey) throws IOException {
+        LogPosition last = survey.last();
+        if (survey.confirmed().isEmpty() && !last.equals(LogPosition.NONE)) {
+            ConfirmedMark.write(presumedMarkFile, new LogPosition(last.term(), last.index() + 1).max(presumedMark()));
+        }
+    }
+
+    /**
+     * The position just beyond the end of a history that was found without its mark. It is no known commit, so it holds
+     * up no start. But for a recovery, a history that ends before it counts as cut.
+     */
+    LogPosition presumedMark() throws IOException {
+        return ConfirmedMark.read(presumedMarkFile).orElse(LogPosition.NONE);
     }
 
     private void saveTerm(long term) throws IOException {
@@ -243,6 +268,7 @@ final class CatalogFolder {
         if (!survey.last().reaches(goal) && !before.last().equals(LogPosition.NONE)) {
             kept.saveTerm(Math.max(goal.term(), Math.max(latestTerm(survey), kept.latestTerm(before))));
             giveUpGoal();
+            presumeCutIfUnmarked(before);
             ConfirmedMark.write(markFile, before.confirmed().orElse(LogPosition.NONE));
             moveHistoryAway();
             DurableFiles.rename(kept.logs.getParent(), logs.getParent());
@@ -260,9 +286,10 @@ final class CatalogFolder {
         return new CatalogFolder(beforeCatchUp).survey().last();
     }
 
-    /** Whether the folder lacked confirmed changes when it was kept for a {@link CatchUp}. */
+    /** Whether the history that was kept for a {@link CatchUp} lacks confirmed changes, or has lost its mark. */
     boolean catchUpBeganCut() throws IOException {
-        return new CatalogFolder(beforeCatchUp).survey().lacksConfirmed();
+        FolderSurvey kept = new CatalogFolder(beforeCatchUp).survey();
+        return kept.confirmed().isEmpty() || kept.lacksConfirmed();
     }
 
     /** Makes the folder empty again, if a {@link CatchUp} that began so is unfinished. */

@@ -22,6 +22,7 @@ final class CatchUp {
     private static final Duration RECENT = Duration.ofSeconds(3);
 
     private final CatalogFolder folder;
+    private final LogPosition presumedMark;
     private volatile LogPosition givenUp;
     private volatile Deadline abreastUntil = Deadline.after(Duration.ZERO);
 
@@ -33,6 +34,7 @@ final class CatchUp {
 
     CatchUp(CatalogFolder folder) throws IOException {
         this.folder = folder;
+        this.presumedMark = folder.presumedMark();
         this.goal = folder.catchUpGoal();
         this.start = goal.equals(LogPosition.NONE) ? LogPosition.NONE : folder.catchUpStart();
         this.beganCut = !goal.equals(LogPosition.NONE) && folder.catchUpBeganCut();
@@ -53,9 +55,9 @@ final class CatchUp {
         return givenUp;
     }
 
-    /** Whether the log lacks changes that this gateway has confirmed, or did when the unfinished catch-up began. */
+    /** Whether the log may lack changes that this gateway has confirmed, or did when the unfinished catch-up began. */
     boolean isCut(LogPosition last, LogPosition confirmed) {
-        return isUnfinished(last) ? beganCut : !last.reaches(confirmed);
+        return !fallback(last).reaches(presumedMark) || (isUnfinished(last) ? beganCut : !last.reaches(confirmed));
     }
 
     boolean isFragment(LogPosition last) {

@@ -69,10 +69,18 @@ record FolderSurvey(
     boolean lacksConfirmed() {
         return confirmed
                 .map(mark -> !last().reaches(mark))
-                .orElseGet(() -> !stranded.isEmpty()
+                .orElseGet(() -> lacksOpenSegment()
+                        || !stranded.isEmpty()
                         || damagedImages.stream().anyMatch(damaged -> !last().reaches(damaged.position()))
                         || damagedSegments()
                                 .anyMatch(damaged -> damaged.namedEnd().orElse(Long.MAX_VALUE) > last().index()));
+    }
+
+    /** A segment is finished only when there is an entry for the next, or by mending. */
+    private boolean lacksOpenSegment() {
+        return segments.isEmpty()
+                ? image.isPresent()
+                : segments.getLast().namedEnd().isPresent();
     }
 
     /** The files that are damaged or cannot be used. A torn write beyond the mark is ordinary, and is not among them. */

@@ -97,6 +97,65 @@ final class CatalogFolderTest {
         assertThat(steps).isGreaterThan(10);
     }
 
+    /** The only gateway must not be refused for what the mending itself has done to a sound log. */
+    @Test
+    void aFolderWithoutItsMarkCountsAsCutUntilItsLogGrowsWhicheverStepOfMendingFails() throws IOException {
+        int steps = 0;
+        for (boolean failed = true; failed; steps++) {
+            CatalogFolder folder = copy("copy-" + steps);
+            Files.delete(folder.root().resolve("confirmed"));
+            LogPosition last = folder.survey().last();
+
+            FailingDisk disk = new FailingDisk(steps);
+            try {
+                prepare(new CatalogFolder(disk.at(folder.root())), false);
+            } catch (IOException _) {
+                assertThat(folder.survey().lacksConfirmed())
+                        .as("after %d steps", steps)
+                        .isFalse();
+            }
+            failed = disk.hasFailed();
+            prepare(folder, false);
+
+            CatchUp catchUp = new CatchUp(folder);
+            assertThat(catchUp.isCut(last, last)).as("after %d steps", steps).isTrue();
+            assertThat(catchUp.isCut(after(last, 1), last)).isFalse();
+        }
+        assertThat(steps).isGreaterThan(10);
+    }
+
+    @Test
+    void aFolderWithoutItsMarkCountsAsCutUntilItsCatchUpIsWhole() throws IOException {
+        CatalogFolder folder = copy("copy");
+        Files.delete(folder.root().resolve("confirmed"));
+        prepare(folder, false);
+        LogPosition last = folder.survey().last();
+        folder.keepForCatchUp(last, after(last, 9));
+
+        CatchUp catchUp = new CatchUp(folder);
+        assertThat(catchUp.isCut(after(last, 8), after(last, 8))).isTrue();
+        assertThat(catchUp.isCut(after(last, 9), after(last, 9))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"confirmed,false", "before-catch-up/confirmed,true"})
+    void duringACatchUpOnlyTheMarkOfTheKeptHistoryDecides(String lost, boolean cut) throws IOException {
+        CatalogFolder folder = copy("copy");
+        LogPosition last = folder.survey().last();
+        folder.keepForCatchUp(last, after(last, 9));
+        Files.delete(folder.root().resolve(lost));
+        prepare(folder, false);
+        assertThat(new CatchUp(folder).isCut(last, last)).isEqualTo(cut);
+
+        folder.undoCatchUp();
+        prepare(folder, false);
+        assertThat(new CatchUp(folder).isCut(last, last)).isEqualTo(cut);
+    }
+
+    private static LogPosition after(LogPosition position, int entries) {
+        return new LogPosition(position.term(), position.index() + entries);
+    }
+
     /** Whatever step fails, the folder is either back where it was, or still known to be part of the way. */
     @Test
     void goingBackThatFailsAtAnyStepCanBeDoneAgainAndRemembersTheGoal() throws IOException {
