@@ -1,40 +1,25 @@
 package dev.weft.sql.trino.mend;
 
 import static io.airlift.slice.Slices.utf8Slice;
-import static io.trino.jsonpath.JsonInputErrorNode.JSON_ERROR;
-import static io.trino.spi.type.DoubleType.DOUBLE;
-import static io.trino.spi.type.NumberType.NUMBER;
-import static io.trino.spi.type.VarcharType.VARCHAR;
 import static io.trino.type.JsonType.JSON;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceOutput;
-import io.trino.jsonpath.ir.TypedValue;
 import io.trino.operator.scalar.JsonExtract;
 import io.trino.operator.scalar.JsonFunctions;
-import io.trino.operator.scalar.json.JsonInputConversionException;
-import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlRow;
 import io.trino.spi.type.Decimals;
-import io.trino.spi.type.DoubleType;
-import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
-import io.trino.spi.type.TrinoNumber;
 import io.trino.spi.type.Type;
-import io.trino.type.DoubleOperators;
-import io.trino.type.RealOperators;
 import io.trino.util.JsonCastException;
 import io.trino.util.JsonUtil.BlockBuilderAppender;
 import io.trino.util.JsonUtil.JsonGeneratorWriter;
 import java.io.IOException;
-import java.io.Reader;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -42,12 +27,17 @@ import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Values of JSON are compared by their texts, so all that makes one must sort its keys. And nothing may round its numbers. */
+/** Values of JSON are compared by their texts, so all that makes one must sort its keys and spell its numbers alike. And nothing may round them. */
 public final class JsonMends {
     private JsonMends() {}
+
+    /** What the casts to JSON write with. */
+    @Mend("util/JsonUtil.createJsonGenerator")
+    public static JsonGenerator generator(MethodHandle original, Object mapper, SliceOutput bytes) throws Throwable {
+        return JsonFractions.spellingAlike((JsonGenerator) original.invoke(mapper, bytes));
+    }
 
     @Mend("operator/scalar/JsonExtract$JsonValueJsonExtractor.extract")
     public static Slice extract(MethodHandle original, Object extractor, JsonParser parser) throws Throwable {
@@ -84,7 +74,7 @@ public final class JsonMends {
             MethodHandle original, List<String> names, List<JsonGeneratorWriter> writers, SqlRow row)
             throws IOException {
         SliceOutput bytes = new DynamicSliceOutput(64);
-        try (JsonGenerator json = SortedJson.generator(bytes)) {
+        try (JsonGenerator json = JsonFractions.spellingAlike(SortedJson.generator(bytes))) {
             new RowWriter(names, writers).write(json, row);
         }
         return bytes.slice();
@@ -135,13 +125,13 @@ public final class JsonMends {
 
     @Mend("util/JsonUtil.currentTokenAsVarchar")
     public static Slice asText(MethodHandle original, JsonParser parser) throws Throwable {
-        return LongFraction.isAt(parser) ? utf8Slice(parser.getText()) : (Slice) original.invokeExact(parser);
+        return JsonFractions.isAtLongOne(parser) ? utf8Slice(parser.getText()) : (Slice) original.invokeExact(parser);
     }
 
     /** Rounds a long fraction once, and lets Trino's method see whether that whole number fits. */
     @Mend("util/JsonUtil.currentTokenAsBigint")
     public static Long asBigint(MethodHandle original, JsonParser parser) throws Throwable {
-        if (!LongFraction.isAt(parser)) {
+        if (!JsonFractions.isAtLongOne(parser)) {
             return (Long) original.invokeExact(parser);
         }
         BigInteger whole =
@@ -181,7 +171,7 @@ public final class JsonMends {
     @Mend("util/variant/JsonVariantWriter.planValue")
     public static Object asVariant(MethodHandle original, JsonParser parser, JsonToken token, Object keys)
             throws Throwable {
-        if (!LongFraction.isAt(parser)) {
+        if (!JsonFractions.isAtLongOne(parser)) {
             return original.invoke(parser, token, keys);
         }
         BigDecimal written = new BigDecimal(parser.getText());
@@ -201,66 +191,5 @@ public final class JsonMends {
             }
         };
         return original.invoke(atDecimal, token, keys);
-    }
-
-    /** The input of {@code json_value}, {@code json_query} and their like. */
-    @Mend("operator/scalar/json/JsonInputFunctions.toJson")
-    public static JsonNode treeOfText(MethodHandle original, Reader text, boolean failOnError) throws IOException {
-        try {
-            return LongFraction.readTree(text);
-        } catch (JsonProcessingException e) {
-            if (failOnError) {
-                throw new JsonInputConversionException(e);
-            }
-            return JSON_ERROR;
-        }
-    }
-
-    /** A tree is held as a text between two operators. So is the mark of a malformed input, which is no JSON. */
-    @Mend("type/Json2016Type.getObject")
-    public static Object treeInBlock(MethodHandle original, Object type, Block texts, int position) throws Throwable {
-        if (texts.isNull(position)) {
-            return null;
-        }
-        Reader text = Reader.of(VARCHAR.getSlice(texts, position).toStringUtf8());
-        try {
-            return LongFraction.readTree(text);
-        } catch (JsonProcessingException _) {
-            return original.invoke(type, texts, position);
-        }
-    }
-
-    /** What a path returns or compares. */
-    @Mend("jsonpath/ir/SqlJsonLiteralConverter.getTypedValue")
-    public static Object valueOf(MethodHandle original, JsonNode item) throws Throwable {
-        return item instanceof LongFraction || (item.isBigInteger() && !item.canConvertToLong())
-                ? Optional.of(new TypedValue(NUMBER, TrinoNumber.from(item.decimalValue())))
-                : original.invoke(item);
-    }
-
-    /** Trino cannot compare such an exact number with a double or a real. */
-    @Mend("jsonpath/PathPredicateEvaluationVisitor.compare")
-    public static Boolean compare(MethodHandle original, Object visitor, Object test, TypedValue left, TypedValue right)
-            throws Throwable {
-        return (Boolean)
-                (left.getType().equals(NUMBER) || right.getType().equals(NUMBER)
-                        ? original.invoke(visitor, test, exactly(left), exactly(right))
-                        : original.invoke(visitor, test, left, right));
-    }
-
-    private static TypedValue exactly(TypedValue value) {
-        return switch (value.getType()) {
-            case DoubleType _ -> new TypedValue(NUMBER, DoubleOperators.castToNumber(value.getDoubleValue()));
-            case RealType _ -> new TypedValue(NUMBER, RealOperators.castToNumber(value.getLongValue()));
-            default -> value;
-        };
-    }
-
-    /** What a path computes with. Its arithmetic on fractions is that of doubles, however many digits they have. */
-    @Mend("jsonpath/ir/SqlJsonLiteralConverter.getNumericTypedValue")
-    public static Object operandOf(MethodHandle original, JsonNode item) throws Throwable {
-        return item instanceof LongFraction
-                ? Optional.of(new TypedValue(DOUBLE, item.doubleValue()))
-                : original.invoke(item);
     }
 }

@@ -45,6 +45,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "FunctionMends",
             "HeapMends",
             "JsonMends",
+            "JsonPathMends",
             "PlanMends",
             "SyntaxMends",
             "WindowSums");

@@ -66,13 +66,9 @@ final class SortedJson {
         }
     }
 
-    /** What the cast of a double has written stays equal to that cast. */
     private void copyFraction() throws IOException {
         String text = source.getText();
-        copy.writeNumber(
-                Double.toString(Double.parseDouble(text)).equals(text)
-                        ? text
-                        : LongFraction.exactly(text).map(BigDecimal::toString).orElse(text));
+        copy.writeNumber(JsonFractions.parse(text).map(BigDecimal::toString).orElse(text));
     }
 
     private void copyObject() throws IOException {

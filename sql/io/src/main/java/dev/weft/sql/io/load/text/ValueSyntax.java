@@ -180,7 +180,7 @@ public final class ValueSyntax {
                 JsonGenerator copy = CANONICAL.createGenerator(bytes)) {
             do {
                 if (parser.nextToken().isNumeric()) {
-                    copy.writeNumber(parser.getText());
+                    copy.writeNumber(parser.getDecimalValue());
                 } else {
                     copy.copyCurrentEvent(parser);
                 }

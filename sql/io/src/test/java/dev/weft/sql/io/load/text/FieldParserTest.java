@@ -118,6 +118,15 @@ final class FieldParserTest {
     }
 
     @Test
+    void jsonThatHasAKeyTwiceSpellsItsNumbersAsAnyOther() {
+        String numbers = "[1.0E10, 1e-5, -0.0, -0, 1.50, 123456789012345678901234567890.1]";
+        assertThat(ValueSyntax.json(utf8Slice("{\"\": 1, \"\": %s}".formatted(numbers)))
+                        .toStringUtf8())
+                .isEqualTo("{\"\":1,\"\":%s}"
+                        .formatted(ValueSyntax.json(utf8Slice(numbers)).toStringUtf8()));
+    }
+
+    @Test
     void jsonThatHasAKeyTwiceKeepsBothValues() {
         assertThat(ValueSyntax.json(utf8Slice("{\"\": 1.50,\n\"\": [\"a b\"]}")).toStringUtf8())
                 .isEqualTo("{\"\":1.50,\"\":[\"a b\"]}");
