@@ -155,6 +155,9 @@ Every query of the analysts that failed succeeded when it was sent again, at mos
 | `mislaid-disk` of a worker | 27.3 s without a commit | The next attempt was opened within about 2 s. Why it then took so long to commit was not traced |
 | `wiped-disk` of a worker | 18.7 s without a commit | The same |
 
+A later reading of the code found no cause for those two either. Both faults start a node again at once, so [a starting node](bugs/new-attempt-takes-in-a-starting-node.md) may have been taken in, though hardly by an attempt that was opened within 2 s.
+A new attempt also has all 25 workers bind the program and load the last version, while the lost disk's copies are rebuilt on the same twelve cores. No test shows either wait.
+
 ## After the third batch of fixes
 
 These runs aimed at the kinds of fault that no recorded run had drawn. Each seed was new and ran once. Seeds 91907, 92028 and 92305 were worked out beforehand, so that their first draws cover all their kinds.
@@ -179,8 +182,8 @@ The outside checker timed only five of its faults. Only the last run has the las
 | Seed | Fault | Wait | Cause |
 |---|---|---|---|
 | 91907 | `mislaid-disk` of a gateway | 83.6 s without a commit, 15.5 s without a read | While it started, another gateway stood still for a collection of 7.8 s, and the job's next attempt took in the starting one. [The bug is open](bugs/new-attempt-takes-in-a-starting-node.md). The wait for a read was not traced |
-| 92028 | `slow-syncs` of a gateway, for 34 s | 42.8 s without a commit, 19.9 s without a read | Its heartbeats went on, but for over 20 s calls to it were not answered, even its own, and only at the fault's end did the job go on without it. Why was not found. It did not happen again with seed 92401. The fault is made with `strace`, which slows all of a node's system calls |
-| 92401 | `slow-syncs` of a gateway, for 36 s | 10.5 s without a read | Not traced. In none of that run's six faults was the slow node left out of the job, so commits seem to have waited for its syncs |
+| 92028 | `slow-syncs` of a gateway, for 34 s | 42.8 s without a commit, 19.9 s without a read | Its heartbeats went on, but for over 20 s calls to it were not answered, even its own, and only at the fault's end did the job go on without it. By reading, commits wait for a slow disk, which is [an open bug](bugs/one-slow-disk-holds-up-every-commit.md), and the unanswered calls fit [one that is fixed](bugs/interrupted-sync-held-up-other-jobs.md). They did not come again with seed 92401. The fault is made with `strace`, which slows all of a node's system calls |
+| 92401 | `slow-syncs` of a gateway, for 36 s | 10.5 s without a read | Not traced. In none of that run's six faults was the slow node left out of the job, so commits [waited for its syncs](bugs/one-slow-disk-holds-up-every-commit.md) |
 | 91903 | The leader killed | 23.4 s until a commit was seen | Another gateway led after 3.5 s, and a job ended after 16 s. The killed gateway was starting, and for part of that time a unit test was being compiled on the same cores |
 
 After storms and the recovery, a commit took up to 19 s and a read up to 46 s, which includes the wait at gateways that were starting.

@@ -15,3 +15,7 @@
 **Fix.** None is possible for a search for orphans, whose very task is to delete the files there that the table does not name. A drop could leave them, as it does through a service. That was not done: without a service no table is made in a folder that holds a file, so the name of any table that had a failed write would stay blocked until its folder was deleted by hand, with the lodger's data in it.
 
 **Cost.** None.
+
+**Second look.** By reading, the argument holds for the search for orphans: a lodger's file and a failed write's can be the same in name, place and bytes, so the only cure is to withdraw the procedure.
+For the drop a fix is possible, and is one line of `TableFolder`: delete only the files that the table names. It was not made, because every table that has had a failed write would then [block its name](dead-creation-blocks-its-iceberg-folder.md), and the error would send the operator to delete the same files.
+A whole fix must also let a table be made among such files. That changes a rule on which [other fixes](dropping-a-table-deleted-foreign-files.md) rest, and is too risky without new runs of the faults of attached catalogs.

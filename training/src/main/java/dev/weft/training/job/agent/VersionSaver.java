@@ -2,6 +2,7 @@ package dev.weft.training.job.agent;
 
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Interrupts;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.ScratchException;
@@ -149,6 +150,6 @@ final class VersionSaver implements AutoCloseable {
         writing = false;
         tasks.forEach(task -> task.version.close());
         tasks.clear();
-        thread.interrupt();
+        Interrupts.sendWithoutWaitingForDisks(thread::interrupt);
     }
 }

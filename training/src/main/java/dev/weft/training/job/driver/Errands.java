@@ -1,5 +1,6 @@
 package dev.weft.training.job.driver;
 
+import dev.weft.cluster.base.Interrupts;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -21,7 +22,7 @@ final class Errands {
 
     synchronized void cancel() {
         cancelled = true;
-        threads.shutdownNow();
+        Interrupts.sendWithoutWaitingForDisks(threads::shutdownNow);
     }
 
     boolean isCancelled() {

@@ -13,6 +13,7 @@ import dev.weft.store.node.StoreNode;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.job.HangingSync;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.version.BlockShape;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,24 @@ final class VersionSaverTest {
             }
         } finally {
             turns.forceTermination();
+        }
+    }
+
+    /** A node closes a run under the lock that it needs to start any other. */
+    @Test
+    void closingDoesNotWaitForADisk(@TempDir Path directory) {
+        var disk = new HangingSync();
+        FrozenVersion.Source source = _ -> disk.sync();
+        try (ClusterNode node = new MemoryCluster().addNode();
+                Store store = StoreNode.start(node, directory)) {
+            var saver = new VersionSaver(store, Clock.SYSTEM, new BlockShape(64, 64), reporterOf(node));
+            var stopped = new CompletableFuture<Thread>();
+            saver.save(
+                    new FrozenVersion(1, List.of(source), () -> stopped.complete(Thread.currentThread())),
+                    store.openLease("test").lease());
+            disk.assertIsInterruptedWithoutHoldingUp(saver::close);
+            // The save must have let go of the folder before that is deleted.
+            Uninterruptibles.joinUninterruptibly(stopped.join());
         }
     }
 

@@ -136,6 +136,21 @@ final class JobStateMachineTest {
         assertThat(world.crew).as("the nodes of the attempt after the fault").doesNotContain(starting);
     }
 
+    /** A save takes two syncs, and a disk that needs 20 s for each reports no trouble. */
+    @Test
+    @KnownBug(value = "one-slow-disk-holds-up-every-commit", failsWith = "the version committed within 30 s")
+    void aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne() {
+        World world = new World(3, ENDLESS);
+        world.runUntil(() -> world.commits.size() == 3);
+        world.quickSavers.addAll(world.alive.subList(0, 2));
+        world.saveMillis = 40_000;
+        // A version that was saved before the fault may still be committed.
+        world.runFor(1_000);
+        long before = world.committed();
+        world.runFor(29_000);
+        assertThat(world.committed()).as("the version committed within 30 s").isGreaterThan(before);
+    }
+
     @Test
     void aNodeWithABadDiskIsLeftOutForAsLongAsThatLasts() {
         World world = new World(3, ENDLESS);

@@ -35,6 +35,8 @@ final class World {
     final Set<NodeProcessId> troubled = new HashSet<>();
     /** The nodes that the planner has no use for. */
     final Set<NodeProcessId> spares = new HashSet<>();
+    /** The nodes that save a version at once, however long the others take. */
+    final Set<NodeProcessId> quickSavers = new HashSet<>();
 
     final List<IterationLoss> writtenLosses = new ArrayList<>();
     final List<String> doubted = new ArrayList<>();
@@ -221,13 +223,14 @@ final class World {
             computing = false;
             idleSince = now;
             List<IterationLoss> losses = iteration == 0 ? List.of() : List.of(new IterationLoss(iteration, 1, 0));
-            if (grant.keep().contains(iteration) && saveMillis > 0) {
+            boolean kept = grant.keep().contains(iteration);
+            if (kept && saveMillis > 0) {
                 saveSlowly(iteration);
             }
-            List<ProgressReport.Saved> saved = grant.keep().contains(iteration) && saveMillis == 0
-                    ? List.of(new ProgressReport.Saved(iteration, Optional.empty(), 0))
-                    : List.of();
             for (NodeProcessId node : crew.stream().filter(this::isWell).toList()) {
+                List<ProgressReport.Saved> saved = kept && (saveMillis == 0 || quickSavers.contains(node))
+                        ? List.of(new ProgressReport.Saved(iteration, Optional.empty(), 0))
+                        : List.of();
                 DriverEvent report =
                         report(node, node.equals(crew.getFirst()) ? losses : List.of(), saved, Optional.empty());
                 // The report comes twice, as after a lost acknowledgement.
@@ -244,7 +247,7 @@ final class World {
         inAttempt(saveMillis, () -> {
             savingSince = OptionalLong.empty();
             crew.stream()
-                    .filter(this::isWell)
+                    .filter(node -> isWell(node) && !quickSavers.contains(node))
                     .forEach(node -> tell(report(node, List.of(), List.of(share), Optional.empty())));
         });
     }
@@ -284,6 +287,7 @@ final class World {
                 losses,
                 saved,
                 savingSince.stream()
+                        .filter(_ -> !quickSavers.contains(node))
                         .map(since -> Math.max(0, now - since - saveMovesMillis))
                         .findFirst(),
                 failure,
