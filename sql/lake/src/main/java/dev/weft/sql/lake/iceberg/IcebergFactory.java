@@ -30,6 +30,7 @@ import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
 import io.trino.plugin.iceberg.catalog.hms.TrinoHiveCatalogFactory;
+import io.trino.spi.PageIndexerFactory;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnHandle;
@@ -51,6 +52,11 @@ import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.TableProcedureMetadata;
 import io.trino.spi.procedure.Procedure;
 import io.trino.spi.transaction.IsolationLevel;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,7 +79,8 @@ public final class IcebergFactory implements ConnectorFactory {
     }
 
     @Override
-    public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
+    public Connector create(String catalog, Map<String, String> properties, ConnectorContext engine) {
+        ConnectorContext context = Overlay.of(ConnectorContext.class, engine, new PartitionsByBits(engine));
         // The cache would save reading a table's metadata again; that gain was not measured. It must stay off, because
         // it goes by names, and a table that is dropped and made again in a folder repeats them. No journal entry
         // covers it; the nearest is journal/attached-catalogs.md.
@@ -139,6 +146,20 @@ public final class IcebergFactory implements ConnectorFactory {
                 Overlay.call(folder.files(), method, arguments);
             default -> throw FolderMetastore.unsupported();
         });
+    }
+
+    /** The rows of a file take their partition's value when they are read, so 0.0 and -0.0 must not share a file. */
+    private record PartitionsByBits(ConnectorContext base) implements ConnectorContext {
+        private static final Map<Type, Type> BITS =
+                Map.of(DoubleType.DOUBLE, BigintType.BIGINT, RealType.REAL, IntegerType.INTEGER);
+
+        @Override
+        public PageIndexerFactory getPageIndexerFactory() {
+            return types -> base.getPageIndexerFactory()
+                    .createPageIndexer(types.stream()
+                            .map(type -> BITS.getOrDefault(type, type))
+                            .toList());
+        }
     }
 
     private record OverService(Connector base, ServedTables service) implements Connector {

@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.Decimals.MAX_PRECISION;
 
 import com.fasterxml.jackson.core.JsonParser;
+import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.DecimalConversions;

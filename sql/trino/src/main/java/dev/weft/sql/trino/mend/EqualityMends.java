@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.sql.DynamicFilters;
 import io.trino.sql.PlannerContext;

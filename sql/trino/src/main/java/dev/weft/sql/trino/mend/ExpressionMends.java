@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
+import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;

@@ -6,6 +6,7 @@ import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
 import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_NANOSECOND;
 
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
 import io.trino.operator.scalar.timestamptz.DateDiff;

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.heap.FoldedConstants;
 import dev.weft.sql.trino.heap.HeapGuard;
 import io.airlift.slice.Slice;

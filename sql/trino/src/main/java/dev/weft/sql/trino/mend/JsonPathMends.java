@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
+import dev.weft.sql.spi.Mend;
 import io.trino.jsonpath.PathEvaluationContext;
 import io.trino.jsonpath.PathEvaluationException;
 import io.trino.jsonpath.ir.IrArithmeticBinary;

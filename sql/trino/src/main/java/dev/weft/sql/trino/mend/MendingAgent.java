@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import dev.weft.sql.spi.Mend;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -46,14 +47,21 @@ public final class MendingAgent implements ClassFileTransformer {
             "HeapMends",
             "JsonMends",
             "JsonPathMends",
+            "ParquetMends",
             "PlanMends",
             "SyntaxMends",
             "WindowSums");
 
-    private static final String MEND = "Ldev/weft/sql/trino/mend/Mend;";
+    /** The packages that only the loader for attached catalogs has. It also has the class that holds their mends. */
+    private static final List<String> LAKE_PACKAGES = List.of("io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
-    private final Map<String, List<Replacement>> byClass =
-            replacements().stream().collect(Collectors.groupingBy(Replacement::trinosClass));
+    private static final String LAKE_MENDS = "dev/weft/sql/lake/iceberg/IcebergMends";
+    private static final String MEND = "Ldev/weft/sql/spi/Mend;";
+
+    private final Map<String, List<Replacement>> ofEngine = byClass(replacements());
+
+    /** Read on first use, so that a node without attached catalogs opens none of their jars. */
+    private volatile Map<String, List<Replacement>> ofLake;
 
     /** @param type of our method, whose first parameter is the handle on Trino's */
     record Replacement(String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
@@ -78,11 +86,12 @@ public final class MendingAgent implements ClassFileTransformer {
 
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] code) {
-        if (name == null || !byClass.containsKey(name)) {
+        if (name == null) {
             return null;
         }
         try {
-            return mended(code, byClass.get(name));
+            List<Replacement> replacements = mendsBeside(name, loader).get(name);
+            return replacements == null ? null : mended(code, replacements);
         } catch (RuntimeException e) {
             // The JVM would take an exception for "load it as it is", and the node would give wrong answers.
             System.err.println("Cannot mend " + name + ": " + e);
@@ -90,19 +99,40 @@ public final class MendingAgent implements ClassFileTransformer {
         }
     }
 
-    static List<Replacement> replacements() {
-        List<Replacement> all = new ArrayList<>();
-        for (String name : MENDING_CLASSES) {
-            ClassModel owner = read(name);
-            for (MethodModel method : owner.methods()) {
-                targetOf(method)
-                        .ifPresent(target -> all.add(new Replacement(
-                                "io/trino/" + target.substring(0, target.indexOf('.')),
-                                target.substring(target.indexOf('.') + 1),
-                                owner.thisClass().asSymbol(),
-                                method.methodName().stringValue(),
-                                method.methodTypeSymbol())));
+    private Map<String, List<Replacement>> mendsBeside(String name, ClassLoader loader) {
+        for (String lakePackage : LAKE_PACKAGES) {
+            if (name.startsWith(lakePackage)) {
+                if (ofLake == null) {
+                    ofLake = byClass(replacementsIn(read(loader, LAKE_MENDS)));
+                }
+                return ofLake;
             }
+        }
+        return ofEngine;
+    }
+
+    private static Map<String, List<Replacement>> byClass(List<Replacement> replacements) {
+        return replacements.stream().collect(Collectors.groupingBy(Replacement::trinosClass));
+    }
+
+    static List<Replacement> replacements() {
+        String folder = MendingAgent.class.getPackageName().replace('.', '/') + "/";
+        return MENDING_CLASSES.stream()
+                .flatMap(name -> replacementsIn(read(MendingAgent.class.getClassLoader(), folder + name)).stream())
+                .toList();
+    }
+
+    private static List<Replacement> replacementsIn(ClassModel owner) {
+        List<Replacement> all = new ArrayList<>();
+        for (MethodModel method : owner.methods()) {
+            targetOf(method)
+                    .map(target -> target.startsWith("/") ? target.substring(1) : "io/trino/" + target)
+                    .ifPresent(target -> all.add(new Replacement(
+                            target.substring(0, target.indexOf('.')),
+                            target.substring(target.indexOf('.') + 1),
+                            owner.thisClass().asSymbol(),
+                            method.methodName().stringValue(),
+                            method.methodTypeSymbol())));
         }
         return all;
     }
@@ -188,8 +218,8 @@ public final class MendingAgent implements ClassFileTransformer {
                 .findFirst();
     }
 
-    private static ClassModel read(String name) {
-        try (InputStream file = MendingAgent.class.getResourceAsStream(name + ".class")) {
+    private static ClassModel read(ClassLoader loader, String name) {
+        try (InputStream file = loader.getResourceAsStream(name + ".class")) {
             return ClassFile.of().parse(file.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
+import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.reflect.PrivateMethod;
 import io.trino.Session;

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Mend;
 import io.trino.sql.tree.AnchorPattern;
 import io.trino.sql.tree.Corresponding;
 import io.trino.sql.tree.DoubleLiteral;

@@ -5,6 +5,7 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
 
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.spi.Mend;
 import io.trino.operator.aggregation.BigintAverageAggregations;
 import io.trino.operator.aggregation.BigintSumAggregation;
 import io.trino.operator.aggregation.DoubleAverageAggregations;

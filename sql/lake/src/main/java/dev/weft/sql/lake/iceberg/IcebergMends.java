@@ -1,0 +1,147 @@
+package dev.weft.sql.lake.iceberg;
+
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.RealType.REAL;
+import static org.apache.iceberg.expressions.Expressions.and;
+import static org.apache.iceberg.expressions.Expressions.in;
+import static org.apache.iceberg.expressions.Expressions.isNull;
+import static org.apache.iceberg.expressions.Expressions.notIn;
+import static org.apache.iceberg.expressions.Expressions.notNaN;
+import static org.apache.iceberg.expressions.Expressions.notNull;
+import static org.apache.iceberg.expressions.Expressions.or;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.sql.spi.Mend;
+import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.PartitionData;
+import io.trino.plugin.iceberg.PartitionTransforms.ColumnTransform;
+import io.trino.plugin.iceberg.TypeConverter;
+import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.Range;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeUtils;
+import java.lang.invoke.MethodHandle;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.types.Types;
+
+/** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
+public final class IcebergMends {
+    private IcebergMends() {}
+
+    /**
+     * Iceberg compares in a total order, with NULL first, NaN last, and -0.0 before 0.0. Trino hands it SQL's comparisons
+     * as they are, and does not test a partition's rows again.
+     */
+    @Mend("plugin/iceberg/ExpressionConverter.toIcebergExpression")
+    public static Expression condition(MethodHandle original, String column, Type type, Domain domain)
+            throws Throwable {
+        var condition = (Expression) original.invoke(column, type, domain);
+        if (domain.getValues().isAll() || domain.getValues().isNone()) {
+            return condition;
+        }
+        if (isFloating(type)) {
+            List<?> zeros = type == REAL ? List.of(-0f, 0f) : List.of(-0d, 0d);
+            Object zero = type == REAL ? (Object) 0L : (Object) 0d;
+            condition = and(
+                    notNaN(column),
+                    domain.includesNullableValue(zero)
+                            ? or(condition, in(column, zeros))
+                            : and(condition, notIn(column, zeros)));
+        }
+        condition = and(notNull(column), condition);
+        return domain.isNullAllowed() ? or(isNull(column), condition) : condition;
+    }
+
+    /** Iceberg looks a partition's value up in the texts of an IN, and their set fails if that value is NULL. */
+    @Mend("/org/apache/iceberg/util/WrapperSet.contains")
+    public static boolean contains(MethodHandle original, Object set, Object value) throws Throwable {
+        return value != null && (boolean) original.invoke(set, value);
+    }
+
+    /**
+     * Before 1970, Iceberg also reads the partition after the last one that matches, because early writers put rows there.
+     * So a range that begins or ends by then does not select whole partitions, and its rows must be tested.
+     */
+    @Mend("plugin/iceberg/IcebergUtil.canEnforceRangeWithPartitioningField")
+    public static boolean selectsWholePartitions(
+            MethodHandle original, Object field, ColumnTransform transform, Range range, MethodHandle equal)
+            throws Throwable {
+        return (boolean) original.invoke(field, transform, range, equal)
+                && !(transform.temporal()
+                        && Stream.concat(range.getLowValue().stream(), range.getHighValue().stream())
+                                .map(bound -> TypeUtils.writeNativeValue(range.getType(), bound))
+                                .anyMatch(bound ->
+                                        (long) transform.valueTransform().apply(bound, 0) <= 0));
+    }
+
+    /** Trino reads a JSON number as a decimal, which has no -0.0. So floating values are all written as texts. */
+    @Mend("plugin/iceberg/PartitionData.toJson")
+    public static String writePartition(MethodHandle original, StructLike partition) throws Throwable {
+        var values = new Object[partition.size()];
+        for (int index = 0; index < values.length; index++) {
+            Object value = partition.get(index, Object.class);
+            values[index] = value instanceof Double || value instanceof Float ? value.toString() : value;
+        }
+        return (String) original.invoke(new PartitionData(values));
+    }
+
+    /** Trino knows only NaN among the texts that stand for a floating value, and takes the infinities for zero. */
+    @Mend("plugin/iceberg/PartitionData.getValue")
+    public static Object readPartitionValue(MethodHandle original, JsonNode value, org.apache.iceberg.types.Type type)
+            throws Throwable {
+        if (value.isTextual() && type instanceof Types.DoubleType) {
+            return Double.valueOf(value.asText());
+        }
+        if (value.isTextual() && type instanceof Types.FloatType) {
+            return Float.valueOf(value.asText());
+        }
+        return original.invoke(value, type);
+    }
+
+    /**
+     * Trino narrows the search for conflicts to the partitions that a change has touched, and fails if one is NaN, which
+     * no set of values can hold. Where that can be, the search is not narrowed.
+     */
+    @Mend("plugin/iceberg/IcebergMetadata.extractTupleDomainsFromCommitTasks")
+    public static Object touchedPartitions(
+            MethodHandle original, Object handle, Table table, List<?> files, Object types) throws Throwable {
+        boolean mayBeNan = table.spec().partitionType().fields().stream()
+                .map(Types.NestedField::type)
+                .anyMatch(type -> type instanceof Types.DoubleType || type instanceof Types.FloatType);
+        return mayBeNan ? TupleDomain.all() : original.invoke(handle, table, files, types);
+    }
+
+    /** Trino reads a file's bounds in the types of the last write, although a column may have been widened since. */
+    @Mend("plugin/iceberg/IcebergSplitSource.createFileStatisticsDomain")
+    public static Object valuesOfFile(
+            MethodHandle original,
+            Map<Integer, org.apache.iceberg.types.Type> types,
+            Object lows,
+            Object highs,
+            Object nulls,
+            List<IcebergColumnHandle> columns)
+            throws Throwable {
+        var current = new HashMap<Integer, org.apache.iceberg.types.Type>();
+        for (IcebergColumnHandle column : columns) {
+            Type type = column.getType();
+            current.put(
+                    column.getId(),
+                    type == DOUBLE || type instanceof DecimalType
+                            ? TypeConverter.toIcebergType(type, column.getColumnIdentity())
+                            : types.get(column.getId()));
+        }
+        return original.invoke(current, lows, highs, nulls, columns);
+    }
+
+    private static boolean isFloating(Type type) {
+        return type == REAL || type == DOUBLE;
+    }
+}

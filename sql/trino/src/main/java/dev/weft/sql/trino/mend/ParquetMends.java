@@ -1,0 +1,48 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.IntegerType.INTEGER;
+import static io.trino.spi.type.RealType.REAL;
+import static io.trino.spi.type.SmallintType.SMALLINT;
+import static io.trino.spi.type.TinyintType.TINYINT;
+
+import dev.weft.sql.spi.Mend;
+import io.trino.spi.type.Type;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+
+/** Cures for the skipping of row groups in Parquet files, whose columns may be stored in another width than they are read in. */
+public final class ParquetMends {
+    private ParquetMends() {}
+
+    /**
+     * A bloom filter holds hashes of the stored bytes. Trino hashes a whole number in the width of its SQL type, and a
+     * floating one by its bits, which differ between the two zeros too.
+     */
+    @Mend("parquet/predicate/TupleDomainParquetPredicate.checkInBloomFilter")
+    public static boolean mayHold(MethodHandle original, Object filter, Object value, Type type) throws Throwable {
+        if (type == BIGINT || type == INTEGER || type == SMALLINT || type == TINYINT) {
+            long lowerHalf = ((Number) value).intValue();
+            return (boolean) original.invoke(filter, value, BIGINT)
+                    || (boolean) original.invoke(filter, lowerHalf, INTEGER);
+        }
+        return type == DOUBLE || type == REAL || (boolean) original.invoke(filter, value, type);
+    }
+
+    /** Trino takes the bounds of a double for doubles, also in a file from the time when the column was a real. */
+    @Mend("parquet/predicate/TupleDomainParquetPredicate.getDomain")
+    public static Object valuesBetween(
+            MethodHandle original, Object column, Type type, List<?> lows, List<?> highs, boolean nulls, Object zone)
+            throws Throwable {
+        return type == DOUBLE
+                ? original.invoke(column, type, widened(lows), widened(highs), nulls, zone)
+                : original.invoke(column, type, lows, highs, nulls, zone);
+    }
+
+    private static List<Object> widened(List<?> bounds) {
+        return bounds.stream()
+                .<Object>map(bound -> bound instanceof Float narrow ? (Object) narrow.doubleValue() : bound)
+                .toList();
+    }
+}
