@@ -14,6 +14,6 @@ Both tests failed without the fix. They use a channel that behaves as a file's d
 A node stopped its saver under the lock that it needs to start or close an attempt of any job.
 
 **Fix.** Both send their interrupts from another thread, and wait at most 0.2 s for it (`Interrupts`). Nothing relied on that wait: an interrupt could always come too late, and the catalog fences a late commit.
-A job that needs the slow disk [still waits for it](one-slow-disk-holds-up-every-commit.md). The interrupts by which Trino ends a query were not examined.
+When that seed was run again, `system.jobs` answered on the slow leader throughout, but no job ended during the fault, so that run does not test the fix. A job that needs the slow disk [still waits for it](one-slow-disk-holds-up-every-commit.md). The interrupts by which Trino ends a query were not examined.
 
 **Cost.** None.

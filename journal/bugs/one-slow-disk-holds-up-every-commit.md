@@ -6,10 +6,12 @@
 - **Found by** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
 - **Reproduction:** none
 - **Test:** `JobStateMachineTest.aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne`, which shows the wait for a node's share, and not that for a leader
-- **Known issue:** A node whose disk takes many seconds for each sync, but under 30, stays in its jobs, and a gateway with such a disk keeps the lead. Each commit then waits for that disk, which can take over a minute. Nothing is lost. Stop that node, and the others go on without it.
+- **Known issue:** A node whose disk takes many seconds for each sync, but under 30, stays in its jobs, and a gateway with such a disk keeps the lead. Each commit then waits for that disk, which can take over a minute, and some reads may wait too. Nothing is lost. Stop that node, and the others go on without it.
 
 **How it showed.** In [a run of `weft faults`](../promise-checks.md#after-the-third-batch-of-fixes), one gateway's syncs were slow for 34 s, and no version was committed for 42.8 s. The target is 30 s if a node stands still altogether.
 In the six such faults of seed 92401 the slow node was never left out of the job.
+Seed 92028 was run again on a26e709f, on three cores, and all 22 promises were kept. The slow gateway was the leader, and stayed so. No version was committed for 35.2 s, and three writes failed after 30 s with the error that says to retry.
+At one sound gateway, at which five writes were waiting, reads of `system.jobs`, of a model's versions and of a table also waited until the fault ended, for up to 28 s. Why was not traced; the other sound gateway answered them.
 
 **Cause.** A version is committed once every node has saved its share, and a node keeps one of the two copies itself, which takes a sync of the file and one of its folder. Its iterations stay fast, so it is no laggard.
 `DiskMonitor` reports trouble only when one sync has taken 30 s, and `Attempt` gives up on a save only after a minute without progress.
