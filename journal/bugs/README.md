@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 411, 384 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 413, 386 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -329,6 +329,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| WRONG | [Around a loss of the majority, attached catalogs were denied, and listings left them out](attached-catalogs-vanished-without-a-majority.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
 | HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |
 | HOLE | [A user who might only create Iceberg tables could write into every other table's folder](data-location-wrote-into-other-tables.md) | G12 | fixed |
@@ -357,6 +358,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
 | PROMISE | [A guesser at a user's own address can have her new connections turned away](guesser-at-a-users-address-turns-her-away.md) |  | **open** |
 | PROMISE | [Wrong passwords for many users, from one address, turned away right ones from every other](guesses-at-many-names-turned-away-other-addresses.md) |  | fixed |
+| PROMISE | [What a login with a capital had made never became that user's](login-with-a-capital-never-became-a-user.md) |  | fixed |
 | PROMISE | [Restoring a backup of an earlier release hides the inputs of its models that read a view](old-backups-change-who-sees-inputs.md) |  | **open** |
 | PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |

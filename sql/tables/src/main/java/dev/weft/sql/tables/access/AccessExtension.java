@@ -175,7 +175,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         for (String schema : Tables.schemas(snapshot)) {
             Tables.relations(snapshot, schema).forEach((viewName, relation) -> {
                 if (relation instanceof Relation.View view
-                        && view.decoded().getOwner().equals(Optional.of(name))) {
+                        && view.decoded().getOwner().map(Accounts::userOf).equals(Optional.of(name))) {
                     throw new TrinoException(
                             StandardErrorCode.ALREADY_EXISTS,
                             "The view %s runs as a dropped user named '%s'; replace or drop it first"

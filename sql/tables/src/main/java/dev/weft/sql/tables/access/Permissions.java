@@ -57,8 +57,8 @@ public final class Permissions {
     /** The permissions as they were at the snapshot, if that is not the current one. */
     private final Optional<Permissions> earlier;
 
-    Permissions(String user, Snapshot snapshot, Snapshot current, boolean enforced, InternalQueries queries) {
-        this.user = user;
+    Permissions(String login, Snapshot snapshot, Snapshot current, boolean enforced, InternalQueries queries) {
+        this.user = Accounts.userOf(login);
         this.snapshot = snapshot;
         this.current = current;
         this.queries = queries;
@@ -72,6 +72,11 @@ public final class Permissions {
 
     public String user() {
         return user;
+    }
+
+    /** Whether the login, such as that of a view's definer, stands for this user. */
+    boolean areOf(String login) {
+        return user.equals(Accounts.userOf(login));
     }
 
     public Snapshot snapshot() {
@@ -186,7 +191,7 @@ public final class Permissions {
 
     /** Another user's text gets only so much time, or one model could hang everybody's list of models. */
     private InternalQueries.Description describe(InternalQuery query, String author) {
-        if (author.equals(user)) {
+        if (areOf(author)) {
             return queries.describe(query);
         }
         CpuBudget budget = budgetByAuthor.computeIfAbsent(author, _ -> new CpuBudget(CPU_FOR_AN_AUTHOR));
@@ -216,7 +221,7 @@ public final class Permissions {
 
     /** Whether the job is this user's, and not that of a dropped user of the same name. */
     private boolean started(Job job) {
-        return job.terms().user().equals(user)
+        return areOf(job.terms().user())
                 && Accounts.find(current, user)
                         .filter(account -> job.id() > account.since())
                         .isPresent();

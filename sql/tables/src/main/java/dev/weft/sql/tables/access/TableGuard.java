@@ -343,13 +343,13 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         Permissions invoker = permissions(context);
         List<String> marks = new ArrayList<>();
         if (!invoker.isAdministrator()
-                && definer.filter(name -> !name.equals(invoker.user())).isPresent()) {
+                && definer.filter(name -> !invoker.areOf(name)).isPresent()) {
             marks.add(FOREIGN_VIEW);
         }
         if (needsNoRight(context, view)) {
             return marks;
         }
-        boolean insideAnothersView = !invoker.user().equals(scope.user());
+        boolean insideAnothersView = !invoker.areOf(scope.user());
         if (definer.isEmpty() && (insideAnothersView || scope.isQueryOfAModel())) {
             requireNoOtherAuthor(invoker, view, scope);
         }
@@ -367,7 +367,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         require(
                 Stream.of(Tables.key(view), Tables.schemaKey(view.getSchemaName()))
                         .flatMap(key -> Rights.of(scope.snapshot(), key).owner().stream())
-                        .allMatch(owner -> owner.equals(lender.user())
+                        .allMatch(owner -> lender.areOf(owner)
                                 || access.permissions(owner, scope).isAdministrator()),
                 "lend the rights of %s to the view %s, which has SECURITY INVOKER and which another user can replace"
                         .formatted(lender.user(), view));

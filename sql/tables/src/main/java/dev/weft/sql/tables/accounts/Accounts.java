@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +44,11 @@ public final class Accounts {
             PUBLIC, Account.bare(PUBLIC, Kind.ROLE));
 
     private Accounts() {}
+
+    /** The user that a login stands for. What was made while no password was asked keeps the login's own spelling. */
+    public static String userOf(String login) {
+        return login.toLowerCase(Locale.ROOT);
+    }
 
     public static Optional<Account> find(Snapshot snapshot, String name) {
         return snapshot.get(PREFIX + name, Account.class)

@@ -87,7 +87,7 @@ public record Rights(
     }
 
     public boolean isOwnedBy(String user) {
-        return owner.filter(user::equals).isPresent();
+        return owner.map(Accounts::userOf).equals(Optional.of(Accounts.userOf(user)));
     }
 
     public Set<Privilege> grantedTo(String grantee) {

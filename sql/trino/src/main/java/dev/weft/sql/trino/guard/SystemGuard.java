@@ -55,14 +55,12 @@ public final class SystemGuard extends DefaultSystemAccessControl {
 
     @Override
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
-        return OPEN_CATALOGS.contains(catalog)
-                || isAdministrator(context.getIdentity())
-                || hasGrantOn(catalog, context.getIdentity());
-    }
-
-    private boolean hasGrantOn(String catalog, Identity identity) {
-        return SignIn.isConfirmed(identity.getExtraCredentials())
-                && access.permissions(identity.getUser()).sees(new Securable.Attached(catalog));
+        if (OPEN_CATALOGS.contains(catalog)) {
+            return true;
+        }
+        // To answer no for want of a majority would leave the catalog out of listings without a word.
+        SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
+        return access.permissions(context.getIdentity().getUser()).sees(new Securable.Attached(catalog));
     }
 
     @Override

@@ -94,6 +94,20 @@ final class CatalogOutageTest {
                 .hasMessageContaining("The password cannot be checked");
     }
 
+    @Test
+    void anUncheckedPasswordIsToldToRetryRatherThanShownFewerCatalogs() {
+        var guard = new SystemGuard(new Access(failingAt("snapshot"), true));
+        Identity admin = Identity.forUser("admin")
+                .withExtraCredentials(SignIn.PROVISIONAL.credentials())
+                .build();
+        var context = new SystemSecurityContext(admin, new QueryId("query"), Instant.EPOCH);
+
+        assertThat(guard.filterCatalogs(context, Set.of("weft"))).containsExactly("weft");
+        assertThatThrownBy(() -> guard.filterCatalogs(context, Set.of("weft", "lake")))
+                .hasMessageContaining("can be retried");
+        assertThatThrownBy(() -> guard.canAccessCatalog(context, "lake")).hasMessageContaining("can be retried");
+    }
+
     private static Catalog failingAt(String failingCall) {
         Catalog real = new MemoryCluster().catalog();
         return Reflection.newProxy(Catalog.class, (proxy, method, arguments) -> {
