@@ -74,6 +74,11 @@ final class OperatorLowering {
         return mode.training();
     }
 
+    /** No number in a prediction may tell how many rows are scored together, so a batch counts as one of training. */
+    int lengthInTraining(MatrixValue.Extent axis) {
+        return axis.batched() && !mode.training() ? mode.signature().batchSize() : axis.length();
+    }
+
     /** The value of a table, or null if the iteration has no such table. */
     MatrixValue valueOf(Slot member) {
         return values.get(member);

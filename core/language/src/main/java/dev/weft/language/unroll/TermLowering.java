@@ -95,7 +95,8 @@ record TermLowering(
             case MEAN ->
                 algebra.over(
                         algebra.total(x),
-                        algebra.number((double) x.rows().length() * x.cols().length()));
+                        algebra.number(
+                                (double) iteration.lengthInTraining(x.rows()) * iteration.lengthInTraining(x.cols())));
             case SOFTMAX -> rows.softmax(x);
             case LOG_SOFTMAX -> rows.logSoftmax(x);
             case CROSS_ENTROPY -> {

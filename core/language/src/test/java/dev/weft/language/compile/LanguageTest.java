@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LanguageTest {
     private static final double[][] X = {{1, 2, 3}, {4, 5, -6}};
@@ -132,6 +133,15 @@ final class LanguageTest {
                 PREDICT p[i]""");
         assertThat(program.scoring(0, 5).orElseThrow().operators()).noneMatch(Operator.Transpose.class::isInstance);
         assertThat(new Run(program).predict(X)).isDeepEqualTo(new double[][] {{24}, {12}});
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"features[i]", "transpose(features[i])"})
+    void theGradientOfAMeanIsTheSameBesideAnyOtherRows(String table) {
+        Run run = new Run(
+                bind("slope[i:1...] AS (GRADIENT(mean(pow(%s, 2)), features[i])) PREDICT slope[i]".formatted(table)));
+
+        assertThat(run.predict(new double[][] {X[0]})[0]).isEqualTo(run.predict(X)[0]);
     }
 
     @Test
