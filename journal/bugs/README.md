@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 414, 387 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 420, 393 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -258,12 +258,15 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
+| LOSS | [A deletion from a large Avro file took other rows](deletion-from-a-large-avro-file-took-other-rows.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
 | LOSS | [Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | fixed |
 | LOSS | [A drop or a search for orphans deleted the data of another Iceberg table in the same folder, if that one kept its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | fixed |
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
+| LOSS | [Dropping a ROW column made an Iceberg table unreadable](dropping-a-row-column-made-an-iceberg-table-unreadable.md) |  | fixed |
 | LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
 | LOSS | [Through a catalog service, expire_snapshots deleted files outside the table's folder](expired-snapshots-took-other-tables-files.md) |  | fixed |
+| LOSS | [Expiring snapshots deleted deletion vectors that were in use](expiring-snapshots-deleted-live-deletion-vectors.md) |  | fixed |
 | LOSS | [Iceberg confirmed a write whose files only one node could see](iceberg-committed-files-that-it-could-not-see.md) | E24 | fixed |
 | LOSS | [A DELETE of a range also deleted the Iceberg partition of NULL](iceberg-delete-took-the-partition-of-null.md) |  | fixed |
 | LOSS | [Infinity in an Iceberg partition column was stored as zero](iceberg-partition-of-infinity-became-zero.md) |  | fixed |
@@ -296,9 +299,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
+| WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A load replaced a file's NULLs by its folder's value, and converted that value without a field's checks](load-changed-the-values-that-folders-name.md) | E23 | fixed |
 | WRONG | [A load rounded or converted values inside maps and rows that it refuses in a plain column](load-changed-values-in-maps-and-rows.md) | E15 | fixed |
+| WRONG | [An old version of an Iceberg table was filtered by the new columns](old-iceberg-version-was-filtered-by-new-columns.md) |  | fixed |
+| WRONG | [An Iceberg table of ORC moved some times before 1970 by a second](orc-moved-times-before-1970.md) |  | fixed |
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
 | WRONG | [A load of Parquet cut the trailing spaces off a text that was too long for its column](parquet-load-cut-off-spaces.md) |  | fixed |
 | WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |

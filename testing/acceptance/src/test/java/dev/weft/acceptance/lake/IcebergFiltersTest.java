@@ -1,14 +1,18 @@
 package dev.weft.acceptance.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** However an Iceberg table is laid out, a condition takes the rows for which it is true as a column, and no others. */
+/** However an Iceberg table is laid out and altered, it keeps its values, and a condition takes just the rows for which it is true. */
 final class IcebergFiltersTest {
     private static final List<String> FLOATING =
             List.of("0e0", "-0e0", "nan()", "infinity()", "-infinity()", "7e0", "1e0", "NULL");
@@ -147,11 +151,130 @@ final class IcebergFiltersTest {
     })
     void aWidenedColumnCanBeFiltered(String format, String partition, String narrow, String wide) {
         String table = create(format, partition, narrow, List.of("1", "2", "2", "4", "NULL"));
+        String first = asItIsNow(table);
         sql.execute("ALTER TABLE %s ALTER COLUMN c SET DATA TYPE %s".formatted(table, wide));
 
         checkReads(table, "c > 1", "c = 2");
+        checkReads(first, "c > 1");
         sql.execute("INSERT INTO %s VALUES (9, 3, false)".formatted(table));
+        checkReads(first, "c > 1");
         checkChanges(table, "c > 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "bucket(id, 2)"})
+    void anOldVersionIsFilteredByItsOwnColumns(String partition) {
+        String table = create("PARQUET", partition, "integer", List.of("10", "20"));
+        String first = asItIsNow(table);
+
+        for (String change : List.of(
+                "ALTER TABLE %s DROP COLUMN c",
+                "ALTER TABLE %s RENAME COLUMN id TO c",
+                "INSERT INTO %s VALUES (5, false)",
+                "ALTER TABLE %s ADD COLUMN later date",
+                "ALTER TABLE %s SET PROPERTIES partitioning = ARRAY['later']",
+                "CREATE OR REPLACE TABLE %s AS SELECT 'text' c")) {
+            sql.execute(change.formatted(table));
+            checkReads(first, "c = 10", "id = 1");
+        }
+    }
+
+    @Test
+    void aChangeToALargeAvroFileTakesOnlyItsOwnRows() throws IOException {
+        sql.execute(
+                "CREATE TABLE large (id integer, c varchar, changed boolean) WITH (format = 'AVRO', compression_codec = 'NONE')");
+        // No statement can set this property, without which a file would have to have 128 MB.
+        Path version = dir.resolve("large/metadata/v1.metadata.json");
+        String small = "\"properties\":{\"read.split.target-size\":\"100000\",";
+        Files.writeString(version, Files.readString(version).replace("\"properties\":{", small));
+        sql.execute("INSERT INTO large SELECT id, rpad('', 500, 'x'), false FROM UNNEST(sequence(1, 1000)) t(id)");
+        assertThat(sql.value("SELECT value FROM \"large$properties\" WHERE key = 'read.split.target-size'"))
+                .isEqualTo("100000");
+
+        checkChanges("large", "id IN (20, 990)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP COLUMN c", "DROP COLUMN c.a", "ALTER COLUMN c SET DATA TYPE row(d integer)"})
+    void aFieldThatOncePartitionedTheTableStays(String change) {
+        String table = create("PARQUET", "\"c.a.b\"", "row(a row(b integer), d integer)", List.of("ROW(ROW(1), 2)"));
+        sql.execute("ALTER TABLE %s SET PROPERTIES partitioning = ARRAY[]".formatted(table));
+
+        assertThatThrownBy(() -> sql.execute("ALTER TABLE %s %s".formatted(table, change)))
+                .hasMessageContaining("c.a.b");
+
+        checkReads(table, "c.a.b = 1");
+    }
+
+    @Test
+    void aRollbackBringsBackNoFilesOfOtherTypes() {
+        String table = create("PARQUET", null, "integer", List.of("20240102"));
+        String rollback = "ALTER TABLE %s EXECUTE rollback_to_snapshot(%s)".formatted(table, snapshot(table));
+        sql.execute("CREATE OR REPLACE TABLE %s AS SELECT 1 id, BIGINT '5' c".formatted(table));
+        sql.execute(rollback);
+        assertThat(sql.column("SELECT c FROM " + table)).containsExactly(20240102L);
+        sql.execute("CREATE OR REPLACE TABLE %s AS SELECT 1 id, DATE '2024-01-02' c".formatted(table));
+
+        assertThatThrownBy(() -> sql.execute(rollback)).hasMessageContaining("Nothing was changed");
+
+        assertThat(sql.column("SELECT CAST(c AS varchar) FROM " + table)).containsExactly("2024-01-02");
+    }
+
+    @Test
+    void expiringOneDeletionVectorKeepsTheOthersOfItsFile() throws IOException {
+        sql.execute("""
+                CREATE TABLE vectors WITH (format_version = 3, partitioning = ARRAY['p']) AS
+                SELECT id, id % 2 p FROM UNNEST(sequence(1, 6)) t(id)
+                """);
+        sql.execute("DELETE FROM vectors WHERE id IN (1, 2)");
+        sql.execute("DELETE FROM vectors WHERE id = 3");
+        sql.execute("INSERT INTO vectors VALUES (7, 1)");
+        try (Stream<Path> files = Files.list(dir.resolve("vectors/metadata"))) {
+            for (Path version :
+                    files.filter(file -> file.toString().endsWith(".json")).toList()) {
+                Files.writeString(
+                        version, Files.readString(version).replaceAll("-ms\":\\d{13}", "-ms\":1000000000000"));
+            }
+        }
+
+        sql.execute("ALTER TABLE vectors EXECUTE expire_snapshots");
+
+        assertThat(sql.longValue("SELECT count(*) FROM \"vectors$snapshots\"")).isOne();
+        assertThat(matching("vectors", "true")).containsExactly(4L, 5L, 6L, 7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"timestamp(6)", "timestamp(6) with time zone", "timestamp(9)", "timestamp(9) with time zone"})
+    void orcKeepsATimeBefore1970OrRefusesIt(String type) {
+        String table = "t" + tables++;
+        String time = "CAST(TIMESTAMP '%s UTC' AS " + type + ")";
+        String times = Stream.of(
+                        "1965-05-05 12:00:00",
+                        "1965-05-05 12:00:00.000500",
+                        "1965-05-05 12:00:00.001500",
+                        "1969-12-31 23:59:58.999999",
+                        "1969-12-31 23:59:59",
+                        "1970-01-01 00:00:00.000500")
+                .map(time::formatted)
+                .collect(Collectors.joining(", ", "(VALUES ", ") t(c)"));
+        sql.execute("CREATE TABLE %s WITH (format = 'ORC', format_version = 3) AS SELECT c FROM %s"
+                .formatted(table, times));
+
+        assertThatThrownBy(() -> sql.execute(
+                        "INSERT INTO %s VALUES %s".formatted(table, time.formatted("1969-12-31 23:59:59.5"))))
+                .hasMessageContaining("ORC cannot hold");
+
+        String texts = "SELECT CAST(c AS varchar) FROM %s ORDER BY c";
+        assertThat(sql.column(texts.formatted(table))).isEqualTo(sql.column(texts.formatted(times)));
+    }
+
+    private static Object snapshot(String table) {
+        return sql.value("SELECT snapshot_id FROM \"%s$refs\"".formatted(table));
+    }
+
+    private static String asItIsNow(String table) {
+        return table + " FOR VERSION AS OF " + snapshot(table);
     }
 
     /** Makes a table whose column {@code c} has these values. One statement writes them, so they share a manifest. */

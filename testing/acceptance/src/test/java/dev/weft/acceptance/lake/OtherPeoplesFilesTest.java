@@ -38,6 +38,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -346,6 +347,42 @@ final class OtherPeoplesFilesTest {
 
             assertThatThrownBy(merge::join).hasMessageContaining("was dropped");
             assertThat(lake.session().column("TABLE t")).containsExactly(42L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "retyped | INSERT INTO #.main.t SELECT x FROM ($) | DATE '2024-01-02' x",
+                "unparted | INSERT INTO #.main.t SELECT x FROM ($) | 5 y",
+                "remerged | MERGE INTO #.main.t t USING ($) s ON t.x = s.x WHEN NOT MATCHED THEN INSERT VALUES (s.x) | 'a' x"
+            })
+    void aWriteDoesNotLandInAReplacementThatCannotReadIt(String name, String write, String column) throws IOException {
+        try (var lake = Warehouse.attach(name, "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t WITH (partitioning = ARRAY['x']) AS SELECT BIGINT '7' x");
+            var slow = held(write.replace("#", lake.name()).replace("$", HELD_ROW));
+            lake.execute("CREATE OR REPLACE TABLE t AS SELECT " + column);
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("Nothing was changed");
+            assertThat(lake.session().rows("TABLE t")).isEqualTo(sql.rows("SELECT " + column));
+        }
+    }
+
+    @Test
+    void aWriteOutlivesChangesThatLeaveItsFilesReadable() throws IOException {
+        try (var lake = Warehouse.attach("evolving", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t (x integer)");
+            var slow = held("INSERT INTO %s.main.t SELECT x FROM (%s)".formatted(lake.name(), HELD_ROW));
+            lake.execute("ALTER TABLE t ALTER COLUMN x SET DATA TYPE bigint");
+            lake.execute("ALTER TABLE t RENAME COLUMN x TO y");
+            lake.execute("ALTER TABLE t ADD COLUMN added date");
+            relay.release();
+
+            slow.join();
+            assertThat(lake.session().column("SELECT y FROM t")).containsExactly(1L);
         }
     }
 

@@ -26,7 +26,11 @@ import java.lang.invoke.MethodHandle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.ContentScanTask;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expression;
@@ -139,6 +143,28 @@ public final class IcebergMends {
                             : types.get(column.getId()));
         }
         return original.invoke(current, lows, highs, nulls, columns);
+    }
+
+    /** Trino numbers the rows of each part of an Avro file from zero, and deletes rows by those numbers. So it reads such a file whole. */
+    @Mend("/org/apache/iceberg/BaseContentScanTask.split")
+    public static Object parts(MethodHandle original, Object task, long bytes) throws Throwable {
+        return ((ContentScanTask<?>) task).file().format() == FileFormat.AVRO
+                ? List.of(task)
+                : original.invoke(task, bytes);
+    }
+
+    /**
+     * Iceberg deletes the file of each deletion vector that has expired, although other vectors in it may be in use. Such
+     * files are left to {@code remove_orphan_files}, which goes by what all versions name.
+     */
+    @Mend("/org/apache/iceberg/IncrementalFileCleanup.findFilesToDelete")
+    public static Object expiredFiles(
+            MethodHandle original, Object cleanup, Object scanned, Object reverted, Object kept, Object specs)
+            throws Throwable {
+        var paths = (Set<?>) original.invoke(cleanup, scanned, reverted, kept, specs);
+        return paths.stream()
+                .filter(path -> !path.toString().endsWith(".puffin"))
+                .collect(Collectors.toSet());
     }
 
     private static boolean isFloating(Type type) {

@@ -52,10 +52,12 @@ public final class MendingAgent implements ClassFileTransformer {
             "SyntaxMends",
             "WindowSums");
 
-    /** The packages that only the loader for attached catalogs has. It also has the class that holds their mends. */
-    private static final List<String> LAKE_PACKAGES = List.of("io/trino/plugin/iceberg/", "org/apache/iceberg/");
+    /** The packages that only the loader for attached catalogs has. It also has the classes that hold their mends. */
+    private static final List<String> LAKE_PACKAGES =
+            List.of("io/trino/orc/", "io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
-    private static final String LAKE_MENDS = "dev/weft/sql/lake/iceberg/IcebergMends";
+    private static final List<String> LAKE_CLASSES = List.of("IcebergMends", "OrcMends", "SchemaMends");
+
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
 
     private final Map<String, List<Replacement>> ofEngine = byClass(replacements());
@@ -103,7 +105,7 @@ public final class MendingAgent implements ClassFileTransformer {
         for (String lakePackage : LAKE_PACKAGES) {
             if (name.startsWith(lakePackage)) {
                 if (ofLake == null) {
-                    ofLake = byClass(replacementsIn(read(loader, LAKE_MENDS)));
+                    ofLake = byClass(replacements(loader, "dev/weft/sql/lake/iceberg/", LAKE_CLASSES));
                 }
                 return ofLake;
             }
@@ -116,9 +118,12 @@ public final class MendingAgent implements ClassFileTransformer {
     }
 
     static List<Replacement> replacements() {
-        String folder = MendingAgent.class.getPackageName().replace('.', '/') + "/";
-        return MENDING_CLASSES.stream()
-                .flatMap(name -> replacementsIn(read(MendingAgent.class.getClassLoader(), folder + name)).stream())
+        return replacements(MendingAgent.class.getClassLoader(), "dev/weft/sql/trino/mend/", MENDING_CLASSES);
+    }
+
+    private static List<Replacement> replacements(ClassLoader loader, String folder, List<String> classes) {
+        return classes.stream()
+                .flatMap(name -> replacementsIn(read(loader, folder + name)).stream())
                 .toList();
     }
 

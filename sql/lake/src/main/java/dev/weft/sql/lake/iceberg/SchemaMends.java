@@ -1,0 +1,167 @@
+package dev.weft.sql.lake.iceberg;
+
+import com.google.common.collect.Maps;
+import dev.weft.sql.spi.Mend;
+import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorTableHandle;
+import java.lang.invoke.MethodHandle;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Keeps the files of an Iceberg table from being read by a schema that they do not fit. The engine's agent finds this class by its name. */
+public final class SchemaMends {
+    private static final ScopedValue<IcebergTableHandle> SCANNED = ScopedValue.newInstance();
+
+    private SchemaMends() {}
+
+    /** Trino keeps a column that has ever partitioned the table, but lets the row that holds such a field go. */
+    @Mend("/org/apache/iceberg/TableMetadata.updateSchema")
+    public static Object changeSchema(MethodHandle original, TableMetadata table, Schema next) throws Throwable {
+        Optional<String> lost = lostSources(table.specs(), table.schema(), next).findFirst();
+        if (lost.isPresent()) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The field " + lost.get() + " must stay, because the table is or was partitioned by it");
+        }
+        return original.invoke(table, next);
+    }
+
+    /** A write that another has overtaken is applied to the newer table, which may be a replacement with other columns. */
+    @Mend("/org/apache/iceberg/BaseTransaction.applyUpdates")
+    public static void catchUp(MethodHandle original, BaseTransaction write, TableOperations table) throws Throwable {
+        TableMetadata before = write.startMetadata();
+        try {
+            original.invoke(write, table);
+        } finally {
+            // The newer table is known only now, and a misfit explains any other failure.
+            checkFits(
+                    before.schema(),
+                    List.of(before.spec()),
+                    write.startMetadata().schema(),
+                    "The table was replaced or altered while the statement ran");
+        }
+    }
+
+    /** A rollback brings back a snapshot's files, but not its schema. */
+    @Mend("/org/apache/iceberg/BaseTransaction$TransactionTableOperations.commit")
+    public static void takeStep(MethodHandle original, Object steps, TableMetadata before, TableMetadata after)
+            throws Throwable {
+        Snapshot snapshot = after.currentSnapshot();
+        boolean isRollback = before != null
+                && snapshot != null
+                && before.snapshot(snapshot.snapshotId()) != null
+                && !snapshot.equals(before.currentSnapshot());
+        if (isRollback && after.schemasById().get(snapshot.schemaId()) instanceof Schema written) {
+            List<PartitionSpec> specs = snapshot.allManifests(((TableOperations) steps).io()).stream()
+                    .map(manifest -> after.spec(manifest.partitionSpecId()))
+                    .toList();
+            checkFits(written, specs, after.schema(), "The table has been replaced or altered since that snapshot");
+        }
+        original.invoke(steps, before, after);
+    }
+
+    private static void checkFits(Schema written, List<PartitionSpec> specs, Schema now, String reason) {
+        if (written.sameSchema(now)) {
+            return;
+        }
+        Stream<String> retyped = TypeUtil.indexById(written.asStruct()).values().stream()
+                .filter(field -> now.findType(field.fieldId()) instanceof Type type && !canBecome(field.type(), type))
+                .map(field -> written.findColumnName(field.fieldId()));
+        Stream<String> unfilled = now.columns().stream()
+                .filter(column -> column.isRequired()
+                        && !(written.findField(column.fieldId()) instanceof NestedField old
+                                ? old.isRequired()
+                                : column.initialDefault() != null))
+                .map(NestedField::name);
+        Optional<String> misfit = Stream.of(retyped, unfilled, lostSources(specs, written, now))
+                .flatMap(names -> names)
+                .findFirst();
+        if (misfit.isPresent()) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    reason + ", and the column " + misfit.get() + " no longer fits. Nothing was changed");
+        }
+    }
+
+    private static boolean canBecome(Type written, Type now) {
+        return now.isPrimitiveType()
+                ? TypeUtil.isPromotionAllowed(written, now.asPrimitiveType())
+                : written.typeId() == now.typeId();
+    }
+
+    /** The names of the fields by which files are partitioned, and which the later schema lacks. */
+    private static Stream<String> lostSources(Collection<PartitionSpec> specs, Schema earlier, Schema later) {
+        return specs.stream()
+                .flatMap(spec -> spec.fields().stream())
+                .map(PartitionField::sourceId)
+                .filter(source -> earlier.findField(source) != null && later.findField(source) == null)
+                .map(earlier::findColumnName);
+    }
+
+    /** Trino skips the files of an old version by that version's names and types, but looks them up in the present schema. */
+    @Mend("plugin/iceberg/IcebergSplitManager.getSplits")
+    public static Object splits(
+            MethodHandle original,
+            Object manager,
+            Object transaction,
+            Object session,
+            ConnectorTableHandle handle,
+            Object filtered,
+            Object constraint)
+            throws Throwable {
+        return ScopedValue.where(SCANNED, (IcebergTableHandle) handle)
+                .call(() -> original.invoke(manager, transaction, session, handle, filtered, constraint));
+    }
+
+    /** This is how {@link #splits} comes by its table. */
+    @Mend("plugin/iceberg/IcebergMetadata.getIcebergTable")
+    public static Table table(MethodHandle original, Object metadata, Object session, Object name) throws Throwable {
+        var table = (Table) original.invoke(metadata, session, name);
+        return SCANNED.isBound() ? asSeenBy(SCANNED.get(), table) : table;
+    }
+
+    /** The estimates have the same fault as {@link #splits}. */
+    @Mend("plugin/iceberg/TableStatisticsReader.getTableStatistics")
+    public static Object estimates(
+            MethodHandle original, Object reader, IcebergTableHandle handle, Object columns, Table table)
+            throws Throwable {
+        return original.invoke(reader, handle, columns, asSeenBy(handle, table));
+    }
+
+    private static Table asSeenBy(IcebergTableHandle handle, Table table) {
+        Schema schema = SchemaParser.fromJson(handle.getTableSchemaJson());
+        if (schema.sameSchema(table.schema())) {
+            return table;
+        }
+        return new BaseTable(((BaseTable) table).operations(), table.name()) {
+            @Override
+            public Schema schema() {
+                return schema;
+            }
+
+            @Override
+            public Map<Integer, PartitionSpec> specs() {
+                return Maps.transformValues(
+                        table.specs(), spec -> spec.toUnbound().bind(schema, true));
+            }
+        };
+    }
+}
