@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 420, 393 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 423, 396 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -59,6 +59,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [Several gateways hold no leader while most of them take over 1.5 s for a sync](slow-disks-hold-no-leader.md) |  | **open** |
 | HANG | [While a sync took over 1.5 s, no change was ever confirmed](slow-syncs-confirmed-nothing.md) | B20 | fixed |
 | HANG | [A single gateway did not start after a torn write, and accepting the damage often did not work](torn-entry-stopped-the-only-gateway.md) | B11 | fixed |
+| HANG | [A worker at a former gateway's address kept its vote from ever being replaced](worker-at-a-gateways-address-kept-its-vote.md) |  | fixed |
 | HANG | [A worker whose joining was lost in a recovery stayed out, and nothing said so](worker-stayed-out-after-a-recovery.md) | H10 | fixed |
 | PROMISE | [One flipped bit in a copy of a node's identity passed for a newer format, and stopped the node](flipped-bit-passed-for-a-newer-format.md) |  | fixed |
 | PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
@@ -177,6 +178,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
+| HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
 | PROMISE | [While some manifest was lost, a reader whose snapshot had expired was told that its file was lost](collected-file-is-called-lost-beside-a-lost-manifest.md) |  | fixed |
 | PROMISE | [After a rack's outage, all copies stayed in the other rack for good](copies-stayed-in-one-rack.md) | B12 | fixed |
 | PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
@@ -256,6 +258,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
 | LOSS | [A backup deleted the last copy of a lost version, if that had got its third copy since the backup before](backup-deleted-a-version-that-had-got-its-third-copy.md) |  | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
+| LOSS | [A backup with many emoji in its comments, or with one very large record, could never be restored](confirmed-backup-could-not-be-restored.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
 | LOSS | [A deletion from a large Avro file took other rows](deletion-from-a-large-avro-file-took-other-rows.md) |  | fixed |

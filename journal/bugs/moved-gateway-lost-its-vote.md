@@ -11,7 +11,7 @@
 
 **Cause.** Joining moved the member and deleted its old seat, which only a drain vacates.
 
-**Fix.** A node that the catalog knows as a gateway does not start as a worker, and says to drain it first. That also covers a gateway that fails to resolve its own name. A seat that an older release has already deleted is not mended, and `weft status` does not point out a vacant one.
+**Fix.** A node that the catalog knows as a gateway does not start as a worker, and says to drain it first. That also covers a gateway that fails to resolve its own name. A seat that an older release has already deleted is not mended by this, but [by a later fix](worker-at-a-gateways-address-kept-its-vote.md), and `weft status` does not point out a vacant one.
 
 **Cost.** None.
 

@@ -555,6 +555,29 @@ final class CatalogRecoveryTest {
         cluster.start(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"the drained gateway", "drained twice", "an empty one"})
+    void aWorkerAtTheAddressOfAGatewayDoesNotKeepItsVoteFromTheNext(String worker) throws IOException {
+        start(3, 0);
+        String former = cluster.node(2).self().id();
+        cluster.stop(2);
+        if (worker.equals("an empty one")) {
+            cluster.wipe(2);
+        } else {
+            drain(former, 0);
+        }
+        cluster.nameGateways(0, 1, 3);
+        cluster.start(2);
+        if (worker.equals("drained twice")) {
+            cluster.stop(2);
+            drain(former, 0);
+        }
+        cluster.start(3);
+
+        cluster.stop(0);
+        cluster.put(3, "key", "with the new vote");
+    }
+
     @Test
     void aDrainedGatewayThatLeadsHandsTheLeadOver() {
         start(3, 0);

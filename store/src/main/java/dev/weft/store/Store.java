@@ -58,6 +58,12 @@ public interface Store extends AutoCloseable {
     OpenLease openLease(String purpose);
 
     /**
+     * Opens a lease for files that are never committed, and can be made again. The drain of a dead node does not wait for
+     * its end.
+     */
+    OpenLease openScratchLease(String purpose);
+
+    /**
      * Takes a snapshot and keeps its files readable. That costs one linearizable read of the whole catalog, which is
      * cheap on a gateway, and no commit.
      */

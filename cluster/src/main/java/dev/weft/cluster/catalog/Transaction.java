@@ -31,7 +31,13 @@ public record Transaction(
         List<Put> puts,
         List<String> deletes,
         List<Sweep> sweeps) {
+    /** The prefix of the keys under which a restore puts its records, before it reveals them. */
+    public static final String STAGED_PREFIX = "restore/staged/";
+
     private static final int BYTES_MAX = 1 << 20;
+
+    /** A record that could be written must also fit when it is staged, with a longer key and other conditions. */
+    private static final int STAGING_BYTES_MAX = BYTES_MAX + (256 << 10);
 
     public record Put(String key, String json, List<String> roots) {
         public Put {
@@ -84,8 +90,9 @@ public record Transaction(
     /** The transaction as it is sent and logged. */
     public byte[] encode() {
         byte[] json = Json.toBytes(this);
-        if (json.length > BYTES_MAX) {
-            throw new TransactionTooLarge(json.length, BYTES_MAX);
+        int limit = puts.size() == 1 && puts.getFirst().key().startsWith(STAGED_PREFIX) ? STAGING_BYTES_MAX : BYTES_MAX;
+        if (json.length > limit) {
+            throw new TransactionTooLarge(json.length, limit);
         }
         return json;
     }

@@ -15,6 +15,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.raft.RatisTransport.FromLeader;
@@ -24,6 +25,7 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.cluster.rpc.Unreachable;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -407,18 +409,37 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private Void admit(Address newcomer) throws InterruptedException {
         Set<Address> voters = replica().voters().current();
-        Set<Address> vacant = new HashSet<>(voters);
         Snapshot snapshot = snapshot();
-        vacant.removeIf(voter -> !MembershipRules.wasRemoved(snapshot, voter));
         Set<Address> next = new HashSet<>(voters);
         if (next.add(newcomer)) {
-            next.remove(vacant.stream()
+            next.remove(voters.stream()
+                    .filter(voter -> MembershipRules.wasRemoved(snapshot, voter))
                     .findAny()
+                    .or(() -> voters.stream()
+                            .filter(voter -> isGone(snapshot, voter))
+                            .findAny())
                     .orElseThrow(() -> new ClusterException("The cluster's gateways are " + voters
                             + "; remove one of them to make room for " + newcomer)));
             replica().setVoters(voters, next, Deadline.after(ADMIT_TIMEOUT));
         }
         return null;
+    }
+
+    /**
+     * Whether no gateway is left at a voter's address, as after a worker has taken it. One that has its vote and has still
+     * to join is no member either, but it answers.
+     */
+    private boolean isGone(Snapshot snapshot, Address voter) {
+        if (Member.allIn(snapshot).stream()
+                .anyMatch(member -> member.gateway() && member.address().equals(voter))) {
+            return false;
+        }
+        try {
+            ReplicaStatus.ask(voter, replica().quorumCaller(), LEADER_TIMEOUT);
+            return false;
+        } catch (Unreachable _) {
+            return true;
+        }
     }
 
     private Replica replica() {

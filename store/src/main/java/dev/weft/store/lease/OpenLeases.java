@@ -30,17 +30,25 @@ public final class OpenLeases {
     }
 
     public OpenLease open(String purpose) {
-        return open(purpose, false);
+        return open(purpose, false, false);
     }
 
-    OpenLease open(String purpose, boolean pins) {
+    public OpenLease openScratch(String purpose) {
+        return open(purpose, false, true);
+    }
+
+    OpenLease openForPins(String purpose) {
+        return open(purpose, true, false);
+    }
+
+    private OpenLease open(String purpose, boolean pins, boolean scratch) {
         String owner = cluster.self().id();
         String key = "%s%s/%s/%d".formatted(LeaseRecord.PREFIX, owner, cluster.bootId(), opened.incrementAndGet());
         // The lease is listed before it is committed, so that maintenance never finds it unclaimed.
         open.put(key, NOT_YET_NUMBERED);
         try {
             Transaction transaction = Transaction.on(cluster.catalog().snapshot(key))
-                    .put(key, new LeaseRecord(owner, purpose, pins))
+                    .put(key, new LeaseRecord(owner, purpose, pins, scratch))
                     .build();
             var lease = new Lease(key, cluster.catalog().commit(transaction).revision());
             open.put(key, lease.number());

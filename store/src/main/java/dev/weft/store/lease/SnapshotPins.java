@@ -63,7 +63,7 @@ public final class SnapshotPins {
 
     private void announceInPlaceOf(OpenLease lapsed) {
         if (announcement.get() == lapsed) {
-            OpenLease fresh = leases.open("pinned snapshots", true);
+            OpenLease fresh = leases.openForPins("pinned snapshots");
             OpenLease spare = announcement.compareAndSet(lapsed, fresh) ? lapsed : fresh;
             if (spare != null) {
                 spare.close();

@@ -27,9 +27,10 @@ final class LeaseCensus {
     /**
      * @param roots the roots of the snapshot and of the pins that were reported
      * @param openLeases the numbers of all writers' leases in the snapshot, also of those that have just been ended
+     * @param scratchLeases those of them whose files are never committed
      * @param complete whether everyone who may have pins has reported them
      */
-    record Result(Set<FileRef> roots, Set<Long> openLeases, boolean complete) {}
+    record Result(Set<FileRef> roots, Set<Long> openLeases, Set<Long> scratchLeases, boolean complete) {}
 
     private final ClusterNode cluster;
     private final Executor executor;
@@ -71,12 +72,16 @@ final class LeaseCensus {
         claims.values().forEach(answer -> claimed.addAll(answer.leases()));
 
         Set<Long> numbers = new HashSet<>();
+        Set<Long> scratch = new HashSet<>();
         List<String> unwanted = new ArrayList<>();
         boolean complete = true;
         for (Entry lease : leases) {
             LeaseRecord record = lease.as(LeaseRecord.class);
             if (!record.pins()) {
                 numbers.add(lease.revision());
+            }
+            if (record.scratch()) {
+                scratch.add(lease.revision());
             }
             if (!claimed.contains(lease.key())) {
                 String owner = record.owner();
@@ -94,7 +99,7 @@ final class LeaseCensus {
         Set<FileRef> roots = new HashSet<>();
         snapshot.scan("").forEach(entry -> entry.roots().forEach(root -> roots.add(FileRef.parse(root))));
         claims.values().forEach(answer -> answer.roots().forEach(root -> roots.add(FileRef.parse(root))));
-        return new Result(roots, numbers, complete);
+        return new Result(roots, numbers, scratch, complete);
     }
 
     private void end(Snapshot snapshot, List<String> leases) {

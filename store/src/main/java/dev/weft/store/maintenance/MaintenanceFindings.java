@@ -64,7 +64,7 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
      * The holders that must report before every file of a moving group is known. If our list may lack some, a silent member
      * may have the only copy of one, since the others may have lost theirs without knowing. Former members are not waited
      * for, unless only they ever had the files: their disks may yet come back. Nor is a leaver, if all that our list lacks is
-     * behind manifests that are lost, since that might never end.
+     * behind manifests that are lost, since that might never end, or is scratch, which a job keeps all night.
      */
     List<Holder> awaitedReporters(CopyGroup group, CollectionHorizon horizon, long changedAt) {
         if (horizon.coversAllUpTo(changedAt)) {
@@ -76,7 +76,7 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
         if (group.holders().stream().allMatch(holder -> holder.joining() || silent.contains(holder))) {
             return silent;
         }
-        boolean listIsFinal = horizon.coversAllButUnreadUpTo(changedAt)
+        boolean listIsFinal = horizon.coversAllButUnreadAndScratchUpTo(changedAt)
                 && live.anyManifestOutOfReach().isEmpty();
         return silent.stream()
                 .filter(holder -> members.containsKey(holder.node()) && !(listIsFinal && holder.leaving()))

@@ -94,12 +94,18 @@ public final class StoreMaintenance {
         live.update(claimed.roots(), snapshot.revision(), rootRevisions(snapshot), manifests);
         known = Optional.of(new Listing(
                 new CollectionHorizon(
-                        snapshot.revision(), claimed.openLeases(), live.uncertainUpTo(), live.unreadExcerpts(), 0),
+                        snapshot.revision(),
+                        claimed.openLeases(),
+                        claimed.scratchLeases(),
+                        live.uncertainUpTo(),
+                        live.unreadExcerpts(),
+                        0),
                 live.anyManifestOutOfReach().isPresent()));
         long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
         var horizon = new CollectionHorizon(
                 snapshot.revision(),
                 claimed.openLeases(),
+                claimed.scratchLeases(),
                 uncertainUpTo,
                 live.unreadExcerpts(),
                 laggingGateways.keptUpTo(snapshot));

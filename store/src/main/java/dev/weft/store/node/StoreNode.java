@@ -140,6 +140,11 @@ public final class StoreNode implements Store {
     }
 
     @Override
+    public OpenLease openScratchLease(String purpose) {
+        return leases.openScratch(purpose);
+    }
+
+    @Override
     public PinnedSnapshot pin() {
         return pins.pin();
     }

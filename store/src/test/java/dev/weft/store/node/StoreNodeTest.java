@@ -734,6 +734,30 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aDeadNodeDrainsWhileAJobKeepsItsSpoolButNotWhileAWriteIsUnderWay() throws IOException {
+        start(4);
+        try (OpenLease spool = store(0).openScratchLease("spool")) {
+            OpenLease write = store(0).openLease("write");
+            FileRef file = store(3).write(spool.lease(), CopyPlacement.upTo(2), ByteBuffer.wrap(bytes))
+                    .ref();
+            String dead = id(3);
+            assertThat(groupOf(file).nodes()).contains(dead);
+            nodes.remove(3).cluster().close();
+
+            setState(Member.State.DRAINING, dead);
+            runMaintenance();
+            assertThat(Member.in(cluster.catalog().snapshot(), dead)).isPresent();
+
+            write.close();
+            runMaintenance();
+            assertThat(Member.in(cluster.catalog().snapshot(), dead))
+                    .as("the dead node")
+                    .isEmpty();
+            assertThat(copiesOf(file)).hasSize(2);
+        }
+    }
+
+    @Test
     void aDeadNodeDrainsBesideALostManifestThatItNeverHeld() throws IOException {
         start(2);
         commitUnderALostManifest("unlucky");

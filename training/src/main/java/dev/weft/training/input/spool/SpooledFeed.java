@@ -48,7 +48,7 @@ final class SpooledFeed implements Feed {
 
     private Spool sample(long from, long until) {
         long started = System.nanoTime();
-        OpenLease lease = store.openLease("Sampling from iteration " + from);
+        OpenLease lease = store.openScratchLease("Sampling from iteration " + from);
         try {
             SpoolIndex index = sampler.sample(from, iterations(from, until), lease.lease());
             Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));

@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 final class RestoreRules {
     private static final String PREFIX = "restore/";
     private static final String STAGING = PREFIX + "staging";
-    private static final String STAGED = PREFIX + "staged/";
+    private static final String STAGED = Transaction.STAGED_PREFIX;
 
     /** Earlier releases restored in several visible steps, and left this mark if they broke off. */
     private static final String PARTLY_RESTORED = PREFIX + "origin";
@@ -36,8 +36,8 @@ final class RestoreRules {
     /** What an empty cluster may have of its own, and what gives way to the backup's: users, grants and attached catalogs. */
     private static final List<String> REPLACED = List.of("account/", "rights/", "attached/");
 
-    /** The size of one batch of records. A transaction may take 1 MB, and quoting can double a record. */
-    private static final int BATCH_CHARACTERS = 256 << 10;
+    /** The size of one batch of records. A transaction may take 1 MB, and adds to each key. */
+    private static final int BATCH_BYTES = 256 << 10;
 
     /** The restore whose records are staged. It has been given up once its lease has ended. */
     private record Staging(String id, String lease) {}
@@ -115,15 +115,15 @@ final class RestoreRules {
                 .map(Accounts::restored)
                 .toList();
         List<List<Put>> batches = new ArrayList<>();
-        int characters = 0;
+        int bytes = 0;
         for (Put record : records) {
-            int size = Json.write(record).length();
-            if (batches.isEmpty() || characters + size > BATCH_CHARACTERS) {
+            int size = Json.toBytes(record).length;
+            if (batches.isEmpty() || bytes + size > BATCH_BYTES) {
                 batches.add(new ArrayList<>());
-                characters = 0;
+                bytes = 0;
             }
             batches.getLast().add(record);
-            characters += size;
+            bytes += size;
         }
         return batches;
     }

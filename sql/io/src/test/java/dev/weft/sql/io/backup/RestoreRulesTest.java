@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Account;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,30 @@ final class RestoreRulesTest {
         assertThat(contents()).isEqualTo(Set.copyOf(monday.records()));
         assertThat(catalog.snapshot().scan("restore/")).isEmpty();
         assertThatThrownBy(() -> restore(monday, () -> {})).hasMessageContaining(NOT_EMPTY);
+    }
+
+    /** Such a character takes twelve bytes in a transaction. */
+    @Test
+    void recordsFullOfCharactersBeyondTheBasicPlaneAreRestored() {
+        String comment = Json.write(Character.toString(0x1F600).repeat(2_000));
+        assertIsRestored(IntStream.range(0, 60)
+                .mapToObj(table -> new Put("table/" + table, comment, List.of()))
+                .toList());
+    }
+
+    @Test
+    void theLargestRecordThatCanBeWrittenIsRestored() {
+        Snapshot empty = catalog.snapshot();
+        IntFunction<Transaction> writing = length ->
+                Transaction.on(empty).put("table/1", "x".repeat(length)).build();
+        Transaction largest = writing.apply((1 << 20) - writing.apply(0).encode().length);
+        assertThat(largest.encode()).hasSize(1 << 20);
+        assertIsRestored(largest.puts());
+    }
+
+    private void assertIsRestored(List<Put> records) {
+        restore(new BackupListing("old", 7, Instant.EPOCH, records, Map.of()), () -> {});
+        assertThat(contents().equals(Set.copyOf(records))).isTrue();
     }
 
     @Test
