@@ -46,7 +46,7 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
                     results.getColumns(),
                     results.getData(),
                     results.getStats(),
-                    StoreErrors.named(advised(results.getId(), results.getError())),
+                    advised(results.getId(), results.getError()),
                     results.getWarnings(),
                     results.getUpdateType(),
                     results.getUpdateCount()));
@@ -62,7 +62,7 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
         }
         ErrorCodeSupplier code = FROM_OUTSIDE.get(name);
         return code == null || error.getMessage().contains(SEND_AGAIN)
-                ? error
+                ? StoreErrors.named(error)
                 : QueryErrors.of(code, error.getMessage() + "; " + SEND_AGAIN);
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.web;
 
 import static io.trino.spi.StandardErrorCode.GENERIC_INTERNAL_ERROR;
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.store.LostFileException;
@@ -10,6 +11,7 @@ import io.trino.client.FailureInfo;
 import io.trino.client.QueryError;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -22,11 +24,14 @@ final class StoreErrors {
             UnreadableFileException.class.getName(), WeftError.FILE_UNAVAILABLE,
             StoreException.class.getName(), WeftError.CANNOT_STORE_FILES);
 
+    /** The codes that the engine, and a command of our own, give to a failure that they do not know. */
+    private static final Set<String> UNNAMED = Set.of(GENERIC_INTERNAL_ERROR.name(), GENERIC_USER_ERROR.name());
+
     private StoreErrors() {}
 
     /** The innermost of the store's failures decides, since a reader may wrap it to say what it was reading. */
     static QueryError named(QueryError error) {
-        if (!error.getErrorName().equals(GENERIC_INTERNAL_ERROR.name())) {
+        if (!UNNAMED.contains(error.getErrorName())) {
             return error;
         }
         return Stream.iterate(error.getFailureInfo(), Objects::nonNull, FailureInfo::getCause)

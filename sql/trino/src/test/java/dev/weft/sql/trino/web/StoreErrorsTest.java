@@ -33,6 +33,14 @@ final class StoreErrorsTest {
     }
 
     @Test
+    void aCommandDoesNotBlameTheUserForThem() {
+        var tooFew = new StoreException(Reason.TOO_FEW_MACHINES, "Too few");
+
+        assertThat(nameOf(new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "Too few", tooFew)))
+                .isEqualTo("CANNOT_STORE_FILES");
+    }
+
+    @Test
     void otherFailuresKeepTheirCodes() {
         var full = new StoreException(Reason.DISK_FULL, "Full");
 
