@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,15 @@ import picocli.CommandLine.Parameters;
 @Command(name = "drain", description = "Copies a node's files to other nodes, then removes it from the cluster.")
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** Each query says what the drain of a node waits for, if anything. */
+    private static final List<String> OBSTACLES =
+            List.of("SELECT min(waits_for) FROM weft.system.copy_groups WHERE contains(node_ids, %s)", """
+            SELECT CASE
+                WHEN count_if(node_id = %s AND gateway AND alive) > 0 THEN 'the gateway to be stopped again'
+                WHEN 2 * count_if(alive) <= count(*)
+                THEN 'most of the nodes to answer; start those that are down, or add new ones' END
+            FROM weft.system.nodes""");
 
     @Mixin
     private GatewayOptions server;
@@ -68,20 +78,16 @@ public final class DrainCommand implements Callable<Integer> {
 
     private void awaitRemoval(Statement statement) throws SQLException, InterruptedException {
         String query = "SELECT state FROM weft.system.nodes WHERE node_id = " + literal(id);
-        String obstacle = "SELECT min(waits_for) FROM weft.system.copy_groups WHERE contains(node_ids, %s)"
-                .formatted(literal(id));
         Set<String> told = new HashSet<>();
         for (String state; (state = firstValue(statement, query)) != null; Thread.sleep(POLL_INTERVAL)) {
             if (!state.equals("draining")) {
                 throw new CommandException("the drain of " + node + " was cancelled");
             }
-            String waitsFor = firstValue(statement, obstacle);
-            if (waitsFor != null && told.add(waitsFor)) {
-                System.err.println("The drain waits for " + waitsFor + ".");
-            }
-            // A gateway leaves only when asked again, once it is empty.
-            if (firstValue(statement, query + " AND gateway") != null) {
-                firstValue(statement, "DRAIN NODE " + literal(id));
+            for (String obstacle : OBSTACLES) {
+                String waitsFor = firstValue(statement, obstacle.formatted(literal(id)));
+                if (waitsFor != null && told.add(waitsFor)) {
+                    System.err.println("The drain waits for " + waitsFor + ".");
+                }
             }
         }
     }

@@ -60,8 +60,9 @@ final class GroupMover {
             }
         }
         members.stream()
-                // A drained gateway stays a member, since it still has a vote.
-                .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
+                .filter(member -> CopyGroup.hasDrained(snapshot, member.id()))
+                // A gateway that runs stays a member, since it has a vote.
+                .filter(member -> !(member.gateway() && cluster.membership().isAlive(member.id())))
                 .forEach(this::remove);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.testkit.MemoryCluster;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,20 @@ final class GroupMoverTest {
         gateway.membership().setState(worker, Member.State.DRAINING);
         actOn(cluster.catalog().snapshot());
         assertThat(gateway.membership().member(worker)).isEmpty();
+    }
+
+    @Test
+    void aDrainedGatewayLeavesByItselfButOnlyWhileItIsDown() {
+        String id = "leaver";
+        ClusterNode leaver = cluster.start(new Member(
+                id, new Address("127.0.0.1", 1), id, "default", true, true, 1, 1L << 30, Member.State.ACTIVE));
+        gateway.membership().setState(id, Member.State.DRAINING);
+        actOn(cluster.catalog().snapshot());
+        assertThat(gateway.membership().member(id)).isPresent();
+
+        leaver.close();
+        actOn(cluster.catalog().snapshot());
+        assertThat(gateway.membership().member(id)).isEmpty();
     }
 
     private void actOn(Snapshot snapshot) {

@@ -95,6 +95,25 @@ final class OperatorTest {
     }
 
     @Test
+    void aDrainSaysThatItWaitsForAMajorityOfTheNodes() throws IOException {
+        try (var cluster = LocalCluster.of(2).gateways(1).start();
+                Sql sql = cluster.connect(0)) {
+            cluster.node(1).wipe();
+            Await.until("it is seen to be down", () -> sql.longValue("SELECT count_if(alive) FROM system.nodes") == 1);
+            Path messages = dir.resolve("messages");
+            Process drain = new ProcessBuilder(
+                            Distribution.launcher().toString(), "drain", "--server=" + cluster.server(0), "node-1")
+                    .redirectError(messages.toFile())
+                    .start();
+            try {
+                Await.until("it says why", () -> Files.readString(messages).contains("waits for most of the nodes"));
+            } finally {
+                drain.destroyForcibly();
+            }
+        }
+    }
+
+    @Test
     void aTakenPortIsOneLine() throws IOException {
         try (var ports = PortRange.claim(1);
                 var _ = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {

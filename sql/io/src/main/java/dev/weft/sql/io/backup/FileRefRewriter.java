@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 public final class FileRefRewriter {
     private static final Pattern REFERENCE = Pattern.compile("[fm](-[0-9a-z]{1,13}){5}");
 
+    /** A record may hold a user's text that mentions a file. Its own references are whole strings of JSON. */
+    private static final Pattern WHOLE_REFERENCE = Pattern.compile("(?<=\")" + REFERENCE + "(?=\\\\*\")");
+
     private final Map<String, String> names = new ConcurrentHashMap<>();
 
     public void add(FileRef old, FileRef fresh) {
@@ -47,15 +50,15 @@ public final class FileRefRewriter {
      */
     private byte[] within(byte[] payload) {
         return Json.isPacked(payload)
-                ? Json.pack(
-                        new RawValue(within(Json.unpack(payload, JsonNode.class).toString())))
-                : within(new String(payload, ISO_8859_1)).getBytes(ISO_8859_1);
+                ? Json.pack(new RawValue(
+                        replaced(REFERENCE, Json.unpack(payload, JsonNode.class).toString())))
+                : replaced(REFERENCE, new String(payload, ISO_8859_1)).getBytes(ISO_8859_1);
     }
 
     Put of(Put record) {
         return new Put(
                 record.key(),
-                within(record.json()),
+                replaced(WHOLE_REFERENCE, record.json()),
                 record.roots().stream().map(this::required).toList());
     }
 
@@ -63,7 +66,7 @@ public final class FileRefRewriter {
         return Objects.requireNonNull(names.get(old), () -> "The backup lacks file " + old);
     }
 
-    private String within(String text) {
-        return REFERENCE.matcher(text).replaceAll(found -> names.getOrDefault(found.group(), found.group()));
+    private String replaced(Pattern reference, String text) {
+        return reference.matcher(text).replaceAll(found -> names.getOrDefault(found.group(), found.group()));
     }
 }

@@ -7,14 +7,13 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
-import dev.weft.store.group.CopyGroup;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
 
 /**
  * Marks a node as leaving, or takes that back. The store then copies its files away and removes it. A gateway
- * has a vote, so it goes only when the statement is repeated after its files have moved.
+ * has a vote, so it goes only while it is down.
  *
  * @param node an id, an address, or the name of a machine that has one node
  */
@@ -40,9 +39,6 @@ record DrainNode(Membership membership, Access access, String node, Member.State
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
         membership.setState(member.id(), state);
-        if (member.gateway() && state == Member.State.DRAINING && member.state() == state) {
-            membership.removeIf(member.id(), snapshot -> CopyGroup.hasDrained(snapshot, member.id()));
-        }
         return List.of(List.of(member.id()));
     }
 }

@@ -69,7 +69,10 @@ final class CatalogOutageTest {
                 new QueryId("query"));
         var guard = new TableGuard(new Access(cutOff, true));
 
-        guard.checkCanSelectFromColumns(context, new SchemaTableName("system", "jobs"), Optional.empty(), Set.of());
+        for (String forStatus : Set.of("jobs", "nodes", "copy_groups")) {
+            guard.checkCanSelectFromColumns(
+                    context, new SchemaTableName("system", forStatus), Optional.empty(), Set.of());
+        }
         assertThatThrownBy(() ->
                         guard.checkCanInsertIntoTable(context, new SchemaTableName("main", "t"), Optional.empty()))
                 .hasMessageContainingAll("The password cannot be checked", "can be retried");

@@ -1,0 +1,16 @@
+# A drain that lacked a majority of the nodes waited without saying why
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** a tester of the operator's tools, on a84f818c
+- **Reproduction:** none
+- **Test:** `OperatorTest.aDrainSaysThatItWaitsForAMajorityOfTheNodes`
+
+**How it showed.** Two of four nodes were gone for good. `weft drain` of one of them said that it was draining, and nothing more. Only the leader's log had the reason.
+
+**Cause.** A member is removed only while most members answer, so that a minority cannot make itself a majority. The command looked for obstacles only in the node's copy groups, and by then it had none.
+
+**Fix.** It also looks at the list of nodes, and names the way out. The tester's script failed before and holds now; the test, which looks for the new sentence, was not run without the fix.
+
+**Cost.** None.

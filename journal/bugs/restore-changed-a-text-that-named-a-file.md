@@ -1,0 +1,17 @@
+# A restore changed a view whose text held the name of a file
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Found by:** a tester of the operator's tools, on a84f818c
+- **Reproduction:** none
+- **Test:** `FileRefRewriterTest`
+
+**How it showed.** A view selected a name from `"t$files"` as a literal. After a backup and a restore it gave another text, while the same name in a table's rows stayed as it was.
+
+**Cause.** A restore gives every file a new name, and replaced the old one wherever it stood in a record.
+
+**Fix.** In a record it replaces only a whole string of JSON, as each of Weft's own references is. So views, comments and models' queries keep their text. The test failed without the fix, and the tester's script holds now.
+A comment or a quoted column name that consists of nothing but a file's name is still taken for a reference to it.
+
+**Cost.** None.
