@@ -130,3 +130,18 @@ SELECT holdout_loss > 0 AS judged FROM repeated_nameless.versions WHERE version 
 > judged
 > true
 DROP MODEL repeated_nameless;
+
+-- So they are if its columns have the names that the numbering would give to its own.
+CREATE MODEL repeated_dollars WITH (label = 'late', holdout = 0.3) AS
+SELECT n % 2 AS "$hash", n % 3 AS "$DIGEST", n % 5 AS "$copy", n % 7 AS "$copy$", late FROM claims WHERE n < 1000;
+CREATE MODEL repeated_letters WITH (label = 'late', holdout = 0.3) AS
+SELECT n % 2 AS a, n % 3 AS b, n % 5 AS c, n % 7 AS d, late FROM claims WHERE n < 1000;
+-- quiet
+TRAIN MODEL repeated_dollars TO VERSION 1;
+-- quiet
+TRAIN MODEL repeated_letters TO VERSION 1;
+SELECT d.holdout_loss = l.holdout_loss AS alike FROM repeated_dollars.versions d JOIN repeated_letters.versions l USING (version) WHERE version = 1;
+> alike
+> true
+DROP MODEL repeated_dollars;
+DROP MODEL repeated_letters;

@@ -47,8 +47,6 @@ import java.util.stream.Stream;
 public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle> {
     static final String NAME = "feed_repeats";
 
-    private static final List<String> KEY = List.of("$hash", "$digest");
-
     public record Handle(CopyNumbering numbering, Buckets repeated, InputColumns input, Set<Integer> stubs)
             implements SelectiveHandle {
         @Override
@@ -76,10 +74,14 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
         this.running = running;
     }
 
-    /** A query for a step's share of some rows, with the column {@link ScanStep#COPY}. */
+    /** A query for a step's share of some rows, with the column {@link ScanStep#copyColumn}. */
     static String numbered(ScanStep step, String rows) {
         return "SELECT *, row_number() OVER (PARTITION BY %s) - 1 AS %s FROM %s"
-                .formatted(SourceDatabase.quoted(KEY), SourceDatabase.quoted(ScanStep.COPY), step.call(NAME, rows));
+                .formatted(SourceDatabase.quoted(key(step)), SourceDatabase.quoted(step.copyColumn()), step.call(NAME, rows));
+    }
+
+    private static List<String> key(ScanStep step) {
+        return List.of(step.unusedName("$hash"), step.unusedName("$digest"));
     }
 
     @Override
@@ -92,7 +94,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
         InputColumns input = ScanStep.input(arguments, step.scan().task().columns());
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
-                        Stream.concat(input.names().stream(), KEY.stream()).toList(), resultTypes(input)))
+                        Stream.concat(input.names().stream(), key(step).stream()).toList(), resultTypes(input)))
                 .requiredColumns(ScanStep.INPUT, input.positions())
                 .handle(new Handle(step.scan().task().numbering().orElseThrow(), step.repeated(), input, Set.of()))
                 .build();

@@ -99,7 +99,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         SourceScan.Task task = step.scan().task();
         List<String> columns = new ArrayList<>(task.columns());
         if (step.numbered()) {
-            columns.add(ScanStep.COPY);
+            columns.add(step.copyColumn());
         }
         InputColumns input = ScanStep.input(arguments, columns);
         Buckets passedOver = step.numbered() ? Buckets.NONE : step.repeated();

@@ -26,7 +26,7 @@ import java.util.function.Function;
 record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
     static final String INPUT = "INPUT";
 
-    /** The column that numbers the copies of each row from 0. */
+    /** The usual name of {@link #copyColumn}. */
     static final String COPY = "$copy";
 
     private static final String SCAN = "SCAN";
@@ -44,6 +44,16 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
 
     static InputColumns input(Map<String, Argument> arguments, List<String> columns) {
         return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns));
+    }
+
+    /** The column that numbers the copies of each row from 0. */
+    String copyColumn() {
+        return unusedName(COPY);
+    }
+
+    /** A name for a column that is added to the source's own, whatever those are called. */
+    String unusedName(String wanted) {
+        return scan.task().columns().stream().anyMatch(wanted::equalsIgnoreCase) ? unusedName(wanted + "$") : wanted;
     }
 
     /** The table that one of the functions makes of a query's rows. */
