@@ -68,7 +68,8 @@ compile the expressions themselves, with Trino's own analyser and compiler, on w
 ## Rows from CREATE MODEL, and JDBC
 
 Trino's JDBC driver takes a statement for a query or for an update by the gateway's answer, and `executeQuery` and `executeUpdate` each refuse the other kind. The request does not say which was called, so no
-answer suits both. Answering every JDBC client with an update would hide the warnings from the SQL editors that most need them. The rows are therefore the default, and a connection can ask for updates in its URL.
+answer suits both. At first the rows were the default, since an update hides the warnings from the SQL editors that most need them. But then [`executeUpdate` threw](bugs/jdbc-update-failed-after-training.md) for what every tool takes for DDL.
+So these statements are now updates, and a connection can ask for rows in its URL. `executeQuery` throws after they have run, just as it does for `INSERT` and `CREATE TABLE`, and as JDBC demands of a statement without a result set.
 
 ## Lost versions and backups
 
