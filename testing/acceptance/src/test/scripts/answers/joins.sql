@@ -80,3 +80,12 @@ SELECT (SELECT count(*) FROM nobody FULL JOIN LATERAL (VALUES 1, 7) ON true) AS 
 > 2 | 2 | 2 | 2
 SELECT id FROM t RIGHT JOIN UNNEST(ARRAY[a]) u(x) ON true;
 > ERROR: line 1:42: LATERAL reference not allowed in RIGHT JOIN
+
+-- A LATERAL cannot be joined with USING, and the error says so.
+SELECT * FROM t JOIN LATERAL (SELECT t.id) u USING (id);
+> ERROR: line 1:22: A LATERAL cannot be joined with USING; write the condition with ON
+SELECT * FROM t RIGHT JOIN LATERAL (SELECT 1 AS id) USING (id);
+> ERROR: line 1:28: A LATERAL cannot be joined with USING; write the condition with ON
+SELECT count(*) AS pairs FROM LATERAL (SELECT 1 AS id) u JOIN t USING (id);
+> pairs
+> 1

@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 
 import dev.weft.sql.spi.Mend;
@@ -35,6 +37,7 @@ import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.AstVisitor;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinOn;
+import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.JsonTable;
 import io.trino.sql.tree.Lateral;
 import io.trino.sql.tree.Relation;
@@ -188,6 +191,17 @@ public final class PlanMends {
                 relations.process(join.getLeft()),
                 relations.process(join.getRight()),
                 analysis.getSubqueries(join));
+    }
+
+    /** Trino has no plan for a {@code LATERAL} with {@code USING}, and fails inside before it can say so. */
+    @Mend("sql/planner/RelationPlanner.planCorrelatedJoin")
+    public static Object refuseLateralUsing(
+            MethodHandle original, Object planner, Join join, Object left, Lateral lateral) throws Throwable {
+        if (join.getCriteria().orElse(null) instanceof JoinUsing) {
+            throw semanticException(
+                    NOT_SUPPORTED, lateral, "A LATERAL cannot be joined with USING; write the condition with ON");
+        }
+        return original.invoke(planner, join, left, lateral);
     }
 
     private static void takeOutOfLeftSidesScope(Relation right, Scope ofJoin, Analysis analysis) {
