@@ -1,17 +1,18 @@
-# A window's range fails if it reaches beyond its key's type
+# A window's range failed if it reached beyond its key's type
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none
-- **Test:** `FarDatesTest.aRangeOfMillionsOfYearsHoldsEveryTimestamp`
-- **Known issue:** A window's `RANGE` fails with an overflow if its offset leads beyond what the key's type can hold, as millions of years do for a timestamp. Write `UNBOUNDED` instead.
+- **Test:** `FarDatesTest.aRangeOfMillionsOfYearsHoldsEveryTimestamp`, `FarDatesTest.aRangeThatLeavesItsTypeEndsBeyondEveryKey`
 
-**How it showed.** `count(*) OVER (ORDER BY at RANGE INTERVAL '9999999' YEAR PRECEDING)` fails with "long overflow". Dates and bigints fail likewise, each with its own error. No wrong answer was seen.
+**How it showed.** `count(*) OVER (ORDER BY at RANGE INTERVAL '9999999' YEAR PRECEDING)` failed with "long overflow", as the first test did. Dates, whole numbers, decimals and intervals failed likewise in single statements, each with its own error. No wrong answer was seen.
 
 **Cause.** Trino computes each row's bound in the type of the key.
 
-**Fix.** None was tried. A bound would have to stop at the end of each type, and most of these overflows are errors that `TRY` does not catch. [Times of day](long-range-of-times-of-day-overflowed.md) are mended.
+**Fix.** A bound that overflows is NULL, which the window takes to lie beyond every key. To stop at the type's last value would have put a row with that key into a frame that ends before it.
+`TRY` misses the overflows of dates and would hide other errors, so `FrameBounds` has a function of its own. A timestamp plus an interval now fails only if the sum is out of range, since a needless overflow would have been a wrong bound.
+The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). [Times of day](long-range-of-times-of-day-overflowed.md) were mended before.
 
-**Cost.** None.
+**Cost.** Each bound is computed in a lambda, and each comparison with it first looks for NULL. One that overflows costs an exception. This was not measured.

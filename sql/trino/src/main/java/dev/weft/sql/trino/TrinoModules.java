@@ -52,6 +52,7 @@ import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.heap.TpchTextRelease;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.internal.InternalSessions;
+import dev.weft.sql.trino.mend.FrameBounds;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.NodeWarmup;
 import dev.weft.sql.trino.nodes.SmallStatements;
@@ -103,6 +104,7 @@ import io.trino.execution.scheduler.UniformNodeSelectorFactory;
 import io.trino.execution.warnings.WarningCollectorModule;
 import io.trino.memory.ClusterMemoryManager;
 import io.trino.metadata.FunctionManager;
+import io.trino.metadata.InternalFunctionBundle;
 import io.trino.node.InternalNodeManager;
 import io.trino.node.WorkerInternalNodeManager;
 import io.trino.security.AccessControlModule;
@@ -113,6 +115,7 @@ import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.spi.NodeVersion;
+import io.trino.spi.function.FunctionBundle;
 import io.trino.spiller.FileSingleStreamSpillerFactory;
 import io.trino.spiller.SingleStreamSpillerFactory;
 import io.trino.sql.analyzer.AnalyzerFactory;
@@ -166,6 +169,11 @@ final class TrinoModules {
             binder.bind(QueryInspector.class).in(Singleton.class);
             binder.bind(TpchTextRelease.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, FunctionBundle.class)
+                    .addBinding()
+                    .toInstance(InternalFunctionBundle.builder()
+                            .scalar(FrameBounds.class)
+                            .build());
             binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, Filter.class)
                     .addBinding()

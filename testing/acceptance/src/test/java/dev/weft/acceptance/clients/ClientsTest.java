@@ -128,10 +128,12 @@ final class ClientsTest {
         try (Connection updating = DriverManager.getConnection(cluster.jdbcUrl(0), "test", null);
                 Statement statement = updating.createStatement()) {
             updating.setSchema(SCHEMA);
-            for (String update : List.of("CREATE TABLE asked (n bigint)", "INSERT INTO asked VALUES 7", CREATE, TRAIN)) {
+            for (String update :
+                    List.of("CREATE TABLE asked (n bigint)", "INSERT INTO asked VALUES 7", CREATE, TRAIN)) {
                 assertThatThrownBy(() -> statement.executeQuery(update)).hasMessageContaining("is not a SELECT");
             }
-            assertThat(values(statement.executeQuery("SELECT n FROM asked"), "n")).containsExactly("7");
+            assertThat(values(statement.executeQuery("SELECT n FROM asked"), "n"))
+                    .containsExactly("7");
             assertThat(values(statement.executeQuery("SELECT max(version) AS latest FROM sides.versions"), "latest"))
                     .containsExactly("40");
             statement.execute("DROP TABLE asked");

@@ -1,15 +1,17 @@
 package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares ordinary times with constants at both ends of their types. */
 final class FarDatesTest {
@@ -78,10 +80,47 @@ final class FarDatesTest {
     }
 
     @Test
-    @KnownBug(value = "range-frame-beyond-its-type-fails", failsWith = "long overflow")
     void aRangeOfMillionsOfYearsHoldsEveryTimestamp() {
         assertThat(sql.rows("SELECT count(*) OVER (ORDER BY at RANGE INTERVAL '9999999' YEAR PRECEDING) FROM events"))
                 .containsExactly(List.of(1L));
+    }
+
+    /** @param reached 1 if the offset is longer than the way between the two keys, and 0 if it is shorter */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TINYINT '-128'                                     | TINYINT '1'                                 | TINYINT '127'                                    | 0
+            -2147483647                                        | 2147483647                                  | 2147483647                                       | 0
+            BIGINT '-9223372036854775808'                      | BIGINT '-2'                                 | 9223372036854775807                              | 1
+            BIGINT '2'                                         | 9223372036854775807                         | 9223372036854775807                              | 1
+            DECIMAL '-99999999999999999999999999999999999999'  | -1                                          | DECIMAL '99999999999999999999999999999999999999' | 1
+            DATE '1900-01-01'                                  | DATE '2026-03-01'                           | INTERVAL '9999999' YEAR                          | 1
+            DATE '-5877641-06-23'                              | DATE '5881580-07-11'                        | INTERVAL '1' DAY                                 | 0
+            TIMESTAMP '1900-01-01 00:00:00'                    | TIMESTAMP '2026-03-01 00:00:00'             | INTERVAL '999999999' DAY                         | 1
+            TIMESTAMP '-290000-01-01 00:00:00'                 | TIMESTAMP '290000-01-01 00:00:00'           | INTERVAL '110000000' DAY                         | 0
+            TIMESTAMP '1900-01-01 00:00:00.000000001'          | TIMESTAMP '2026-03-01 00:00:00'             | INTERVAL '178956970' YEAR                        | 1
+            TIMESTAMP '1900-01-01 00:00:00 UTC'                | TIMESTAMP '2026-03-01 00:00:00 Asia/Tokyo'  | INTERVAL '99999' YEAR                            | 1
+            TIMESTAMP '1900-01-01 00:00:00.000001 UTC'         | TIMESTAMP '2026-03-01 00:00:00 Asia/Tokyo'  | INTERVAL '999999999' DAY                         | 1
+            INTERVAL -'100' YEAR                               | INTERVAL '100' YEAR                         | INTERVAL '178956970' YEAR                        | 1
+            """)
+    void aRangeThatLeavesItsTypeEndsBeyondEveryKey(String low, String high, String offset, long reached) {
+        for (String order : List.of("ASC NULLS LAST", "DESC NULLS FIRST")) {
+            String query = """
+                    SELECT count(k) OVER (sorted RANGE BETWEEN %3$s PRECEDING AND %3$s FOLLOWING), count(k) OVER earlier, count(*) OVER earlier,
+                        count(k) OVER (sorted RANGE BETWEEN %3$s FOLLOWING AND UNBOUNDED FOLLOWING)
+                    FROM (VALUES %1$s, %2$s, NULL) t(k)
+                    WINDOW sorted AS (ORDER BY k %4$s), earlier AS (sorted RANGE BETWEEN %3$s PRECEDING AND %3$s PRECEDING)
+                    ORDER BY k %4$s""".formatted(low, high, offset, order);
+            List<Object> ofFirst = List.of(1 + reached, 0L, 0L, 1 - reached);
+            List<Object> ofSecond = List.of(1 + reached, 0L, 0L, 0L);
+            assertThat(sql.rows(query)).as(query).hasSize(3).containsSequence(List.of(ofFirst, ofSecond));
+        }
+    }
+
+    @Test
+    void aRangeStillFailsForAnOffsetThatItsKeyCannotTake() {
+        assertThatThrownBy(() ->
+                        sql.rows("SELECT count(*) OVER (ORDER BY day RANGE INTERVAL '1' HOUR PRECEDING) FROM events"))
+                .hasMessageContaining("Cannot subtract hour");
     }
 
     /** Asks for each answer as a column, and again in a filter, which narrows the scan. */

@@ -77,7 +77,10 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
     /** A query for a step's share of some rows, with the column {@link ScanStep#copyColumn}. */
     static String numbered(ScanStep step, String rows) {
         return "SELECT *, row_number() OVER (PARTITION BY %s) - 1 AS %s FROM %s"
-                .formatted(SourceDatabase.quoted(key(step)), SourceDatabase.quoted(step.copyColumn()), step.call(NAME, rows));
+                .formatted(
+                        SourceDatabase.quoted(key(step)),
+                        SourceDatabase.quoted(step.copyColumn()),
+                        step.call(NAME, rows));
     }
 
     private static List<String> key(ScanStep step) {
@@ -94,7 +97,9 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
         InputColumns input = ScanStep.input(arguments, step.scan().task().columns());
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
-                        Stream.concat(input.names().stream(), key(step).stream()).toList(), resultTypes(input)))
+                        Stream.concat(input.names().stream(), key(step).stream())
+                                .toList(),
+                        resultTypes(input)))
                 .requiredColumns(ScanStep.INPUT, input.positions())
                 .handle(new Handle(step.scan().task().numbering().orElseThrow(), step.repeated(), input, Set.of()))
                 .build();

@@ -25,6 +25,7 @@ import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Optional;
 
@@ -85,6 +86,13 @@ public final class CalendarMends {
         try {
             return Math.addExact(micros, Math.multiplyExact(millis, MICROSECONDS_PER_MILLISECOND));
         } catch (ArithmeticException e) {
+            // The interval alone can be too long for microseconds, although the sum is not.
+            BigInteger sum = BigInteger.valueOf(millis)
+                    .multiply(BigInteger.valueOf(MICROSECONDS_PER_MILLISECOND))
+                    .add(BigInteger.valueOf(micros));
+            if (sum.bitLength() < Long.SIZE) {
+                return sum.longValue();
+            }
             throw new TrinoException(NUMERIC_VALUE_OUT_OF_RANGE, "The timestamp is out of range", e);
         }
     }

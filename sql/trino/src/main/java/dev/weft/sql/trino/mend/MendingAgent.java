@@ -43,6 +43,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "DecimalMends",
             "EqualityMends",
             "ExpressionMends",
+            "FrameBounds",
             "FunctionMends",
             "HeapMends",
             "JsonMends",

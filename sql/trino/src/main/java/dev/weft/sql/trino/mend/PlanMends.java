@@ -1,8 +1,8 @@
 package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
-import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
+import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;

@@ -17,9 +17,11 @@ import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.IsNull;
+import io.trino.sql.ir.Lambda;
 import io.trino.sql.ir.Row;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SimplePlanRewriter;
@@ -36,6 +38,7 @@ import java.util.concurrent.TimeUnit;
  * Mends frames such as {@code RANGE 1 PRECEDING}. Trino finds their edges by comparing the sorted keys with a computed
  * bound, which goes wrong where the two are not in one order: a time of day wraps round at midnight, and {@code NULLS
  * FIRST} sorts NaN as the least number although it is compared as the greatest. We give it other columns to compare.
+ * Any other bound may be {@link FrameBounds beyond its type}.
  * This runs on the plan as it was first made, where each bound is still computed right below its window.
  */
 public record RangeFrames(Metadata metadata) implements PlanOptimizer {
@@ -123,6 +126,7 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                                 offset));
             }
             if (!Equality.hasNaN(key.type())) {
+                source = withNullBeyondItsType(bound, source);
                 return edge;
             }
             Symbol reached = column(orOppositeOf(key, bound.toSymbolReference()));
@@ -152,6 +156,27 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                             && projection.getAssignments().get(bound) instanceof Call shift
                     ? shift
                     : definitionOf(bound, node.getSources().getFirst());
+        }
+
+        /** The bound is replaced where it is defined, which keeps the plan's shape. Functions that share a frame share its bounds. */
+        private PlanNode withNullBeyondItsType(Symbol bound, PlanNode node) {
+            if (!(node instanceof ProjectNode projection
+                    && projection.getAssignments().get(bound) instanceof Call shift)) {
+                return node.replaceChildren(
+                        List.of(withNullBeyondItsType(bound, node.getSources().getFirst())));
+            }
+            if (shift.function().name().functionName().equals(FrameBounds.NULL_IF_BEYOND)) {
+                return node;
+            }
+            Lambda computation = new Lambda(List.of(), shift);
+            Expression guarded = IrExpressions.call(
+                    metadata.resolveBuiltinFunction(FrameBounds.NULL_IF_BEYOND, fromTypes(computation.type())),
+                    computation);
+            Assignments.Builder columns = Assignments.builder();
+            projection
+                    .getAssignments()
+                    .forEach((column, value) -> columns.put(column, column.equals(bound) ? guarded : value));
+            return new ProjectNode(projection.getId(), projection.getSource(), columns.build());
         }
 
         /** The time on the statement's day. Times with zones are in the order of their times in UTC. */
