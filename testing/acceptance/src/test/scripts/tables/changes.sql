@@ -135,3 +135,27 @@ ALTER TABLE nation EXECUTE optimize;
 SELECT count(*), sum(nationkey), sum(regionkey) FROM nation;
 > _col0 | _col1 | _col2
 > 26 | 325 | 51
+
+-- A MERGE changes a row once at most, whichever clauses reach it.
+CREATE TABLE counted AS SELECT * FROM (VALUES (1, 10), (2, 20)) t(k, v);
+> changed: 2
+MERGE INTO counted USING (VALUES (1, 'add'), (1, 'set')) s(k, op) ON counted.k = s.k
+WHEN MATCHED AND op = 'add' THEN UPDATE SET v = v + 5 WHEN MATCHED THEN UPDATE SET v = 7;
+> ERROR: One MERGE target table row matched more than one source row
+MERGE INTO counted USING (VALUES (1, 'set'), (1, 'delete')) s(k, op) ON counted.k = s.k
+WHEN MATCHED AND op = 'delete' THEN DELETE WHEN MATCHED THEN UPDATE SET v = 7;
+> ERROR: One MERGE target table row matched more than one source row
+
+-- A source row to which no clause applies is no second match, and neither is one that is inserted.
+MERGE INTO counted USING (VALUES 2, 2, 3, 3) s(k) ON counted.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, 0);
+> changed: 2
+MERGE INTO counted USING (VALUES (4, 'set'), (1, 'skip'), (1, 'set'), (1, 'skip'), (2, 'set')) s(k, op) ON counted.k = s.k
+WHEN MATCHED AND op = 'set' THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 40);
+> changed: 3
+SELECT * FROM counted ORDER BY k;
+> k | v
+> 1 | 11
+> 2 | 21
+> 3 | 0
+> 3 | 0
+> 4 | 40

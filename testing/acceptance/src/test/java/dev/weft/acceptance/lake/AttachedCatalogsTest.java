@@ -217,6 +217,22 @@ final class AttachedCatalogsTest {
     }
 
     @Test
+    void aMergeChangesARowOfAnIcebergTableOnceAtMost() {
+        String table = "iceberg_s3.main.merged_twice";
+        sql.execute("CREATE TABLE %s AS SELECT 1 AS k, 10 AS v".formatted(table));
+        String merge = """
+                MERGE INTO %s t USING (VALUES %s) s(k, step) ON t.k = s.k
+                WHEN MATCHED AND step > 0 THEN UPDATE SET v = v + step WHEN MATCHED AND step < 0 THEN UPDATE SET v = 0""";
+
+        assertThatThrownBy(() -> sql.execute(merge.formatted(table, "(1, 5), (1, -1)")))
+                .hasMessageContaining("matched more than one source row");
+        sql.execute(merge.formatted(table, "(1, 0), (1, 5), (1, 0)"));
+
+        assertThat(sql.column("SELECT v FROM " + table)).containsExactly(15);
+        sql.execute("DROP TABLE " + table);
+    }
+
+    @Test
     void changesToAnIcebergTableOutliveAWorkerAndAreMadeOnce() {
         String table = "iceberg_s3.main.changing";
         sql.execute("CREATE TABLE %s (orderkey bigint, comment varchar, merges integer)".formatted(table));

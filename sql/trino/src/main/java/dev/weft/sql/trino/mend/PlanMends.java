@@ -1,5 +1,12 @@
 package dev.weft.sql.trino.mend;
 
+import io.trino.sql.tree.Table;
+import io.trino.sql.planner.plan.MarkDistinctNode;
+import io.trino.sql.planner.plan.FilterNode;
+import io.trino.sql.planner.SymbolAllocator;
+import io.trino.sql.ir.IsNull;
+import io.trino.sql.ir.FieldReference;
+import io.trino.spi.type.RowType;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
@@ -221,6 +228,36 @@ public final class PlanMends {
                                 .build());
             }
         }
+    }
+
+    /**
+     * A {@code MERGE} may change a row only once. Trino marks the pairs of a row and a clause, so it lets two clauses change one
+     * row, and refuses a row that two source rows leave alone. We mark by whether the clause is one for matched rows, which is NULL
+     * if none applies. The row's id would not do by itself, since an inserted row can have the same.
+     */
+    @Mend("sql/planner/QueryPlanner.createMergePipeline")
+    public static Object changeEachRowOnce(
+            MethodHandle original, Object planner, Table table, Object target, PlanNode rows, Symbol rowId, Symbol change)
+            throws Throwable {
+        if (!(rows instanceof FilterNode check && check.getSource() instanceof MarkDistinctNode marking)) {
+            return original.invoke(planner, table, target, rows, rowId, change);
+        }
+        Symbol matched = PrivateField.<SymbolAllocator>of(planner.getClass(), "symbolAllocator")
+                .get(planner)
+                .newSymbol("matched", BOOLEAN);
+        var nodes = new PlanNodes(PrivateField.<PlanNodeIdAllocator>of(planner.getClass(), "idAllocator").get(planner));
+        // A change ends in this flag, its operation and its clause's number.
+        int flag = ((RowType) change.type()).getFields().size() - 3;
+        PlanNode marked = new MarkDistinctNode(
+                marking.getId(),
+                nodes.with(marking.getSource(), matched, new FieldReference(change.toSymbolReference(), flag)),
+                marking.getMarkerSymbol(),
+                List.of(marking.getDistinctSymbols().getFirst(), matched));
+        PlanNode checked = new FilterNode(
+                check.getId(),
+                marked,
+                IrExpressions.ifExpression(new IsNull(matched.toSymbolReference()), Booleans.TRUE, check.getPredicate()));
+        return original.invoke(planner, table, target, checked, rowId, change);
     }
 
     /** Under a {@code LIMIT}, a grouping without aggregates becomes a {@code DISTINCT}, which has no row for the total of no rows. */

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.write;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -56,7 +57,9 @@ final class ChangeSink implements ConnectorMergeSink {
                 if (!deleted.containsKey(file)) {
                     deleted.put(file.copy(), new RoaringBitmap());
                 }
-                deleted.get(file).add(Math.toIntExact(BIGINT.getLong(rowIds.get(1), row)));
+                boolean first = deleted.get(file).checkedAdd(Math.toIntExact(BIGINT.getLong(rowIds.get(1), row)));
+                // The plan of a MERGE refuses this. Otherwise both of the row's new versions would be stored.
+                checkState(first, "A statement has changed a row twice");
             }
         });
     }
