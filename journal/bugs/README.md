@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 428, 401 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 432, 406 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -114,6 +114,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
 | WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
+| WRONG | [A MERGE doubled a row that two source rows reached through different clauses](merge-doubled-a-row-that-two-clauses-changed.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
 | WRONG | [A named window was taken for a partition by the column of that name](named-window-was-taken-for-a-partition.md) |  | fixed |
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
@@ -143,10 +144,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
+| PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
-| PROMISE | [A window's range fails if it reaches beyond its key's type](range-frame-beyond-its-type-fails.md) |  | **open** |
+| PROMISE | [A window's range failed if it reached beyond its key's type](range-frame-beyond-its-type-fails.md) |  | fixed |
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
@@ -215,6 +217,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A client in another zone or language than a model's author scored the model's own view with other values, and was not refused](input-of-predict-is-computed-in-the-clients-zone.md) |  | fixed |
 | WRONG | [The launcher took any later Java, whose compiler nobody had tested for the kernels' bits](launcher-took-an-untested-java.md) |  | fixed |
 | WRONG | [Logits that happened to sum to 1 were returned as probabilities](logits-that-summed-to-one-were-not-normalised.md) | F6 | fixed |
+| WRONG | [Different decimal ids beyond 2^53 were taken for one](long-decimal-ids-were-taken-for-one.md) |  | fixed |
 | WRONG | [When early stopping's best version was lost, the overfitted one was published without a word](lost-best-version-was-passed-over.md) | C10 | fixed |
 | WRONG | [Probabilities got a softmax if they summed to 1 only for rows that can occur](made-up-rows-took-probabilities-for-logits.md) |  | fixed |
 | WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
@@ -233,6 +236,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
+| PROMISE | [A model with rows that repeat and a column named `$hash` could not be trained](column-named-hash-stopped-the-numbering-of-copies.md) |  | fixed |
 | PROMISE | [Copies of a row could change sides of a holdout when other rows began or ceased to repeat](copies-change-sides-when-other-rows-repeat.md) |  | fixed |
 | PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
 | PROMISE | [A job whose first iterations had far wider examples than the later ones was accepted, and then ran out of memory](early-iteration-with-wide-examples-ran-out-of-memory.md) |  | fixed |

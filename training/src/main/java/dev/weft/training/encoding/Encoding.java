@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * @param reports what the fitting found in each column; none for a model that is older than these
  * @param sampleWeight the column that says how much each row counts in the loss
  * @param copies how a holdout treats the copies of a row
+ * @param exactHashes whether rows are hashed with every digit of their decimals and timestamps. An older model keeps the hashes
+ *     that round them, and with those its batches
  */
 public record Encoding(
         List<Feature> features,
@@ -33,7 +35,8 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
-        Copies copies) {
+        Copies copies,
+        boolean exactHashes) {
     /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -77,7 +80,8 @@ public record Encoding(
                 exampleBytes,
                 reports,
                 sampleWeight,
-                copies);
+                copies,
+                exactHashes);
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -174,7 +178,8 @@ public record Encoding(
                 exampleBytes,
                 other.reports,
                 sampleWeight,
-                copies);
+                copies,
+                exactHashes);
     }
 
     private List<String> outline() {

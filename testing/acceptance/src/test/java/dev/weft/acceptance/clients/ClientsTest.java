@@ -130,7 +130,7 @@ final class ClientsTest {
             updating.setSchema(SCHEMA);
             for (String update :
                     List.of("CREATE TABLE asked (n bigint)", "INSERT INTO asked VALUES 7", CREATE, TRAIN)) {
-                assertThatThrownBy(() -> statement.executeQuery(update)).hasMessageContaining("is not a SELECT");
+                assertThatThrownBy(() -> statement.executeQuery(update)).hasMessageContaining("is not a query");
             }
             assertThat(values(statement.executeQuery("SELECT n FROM asked"), "n"))
                     .containsExactly("7");

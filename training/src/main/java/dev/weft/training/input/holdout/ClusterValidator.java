@@ -236,7 +236,10 @@ public final class ClusterValidator implements Validator {
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
         Encoding encoding = recipe.model().encoding(store);
         var task = new SourceScan.Validate(
-                new Scorers.Subject(recipe.model(), version), encoding.columns(), CopyNumbering.forSides(encoding));
+                new Scorers.Subject(recipe.model(), version),
+                encoding.columns(),
+                CopyNumbering.forSides(encoding),
+                encoding.exactHashes());
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
         try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {

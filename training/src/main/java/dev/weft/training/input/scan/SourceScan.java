@@ -31,6 +31,9 @@ public record SourceScan(String id, Task task) {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
 
+        /** See {@link Encoding#exactHashes}. */
+        boolean exactHashes();
+
         /** Whether the task needs only the hashes of most rows. */
         default boolean encodesFewRows() {
             return false;
@@ -47,6 +50,11 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return roles.columns().stream().map(SourceColumn::name).toList();
+        }
+
+        @Override
+        public boolean exactHashes() {
+            return true;
         }
     }
 
@@ -65,6 +73,11 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return encoding.columns();
+        }
+
+        @Override
+        public boolean exactHashes() {
+            return encoding.exactHashes();
         }
     }
 
@@ -100,6 +113,11 @@ public record SourceScan(String id, Task task) {
         public List<String> columns() {
             return encoding.columns();
         }
+
+        @Override
+        public boolean exactHashes() {
+            return encoding.exactHashes();
+        }
     }
 
     /**
@@ -127,10 +145,16 @@ public record SourceScan(String id, Task task) {
         public List<String> columns() {
             return encoding.columns();
         }
+
+        @Override
+        public boolean exactHashes() {
+            return encoding.exactHashes();
+        }
     }
 
     /** Scores the held-out rows. */
-    public record Validate(Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering)
+    public record Validate(
+            Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering, boolean exactHashes)
             implements Task {}
 
     /** What is spooled of a row. */

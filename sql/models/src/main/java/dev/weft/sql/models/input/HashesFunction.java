@@ -64,9 +64,9 @@ public final class HashesFunction extends TableFunction<HashesFunction.Handle> {
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        CopyNumbering numbering =
-                ScanStep.of(NAME, arguments, running).scan().task().numbering().orElseThrow();
-        InputColumns input = ScanStep.input(arguments, numbering.columns());
+        ScanStep step = ScanStep.of(NAME, arguments, running);
+        CopyNumbering numbering = step.scan().task().numbering().orElseThrow();
+        InputColumns input = step.input(arguments, numbering.columns());
         return TableFunctionAnalysis.builder()
                 .requiredColumns(ScanStep.INPUT, input.positions())
                 .handle(new Handle(numbering, input, Set.of()))

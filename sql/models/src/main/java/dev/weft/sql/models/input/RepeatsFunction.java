@@ -94,7 +94,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
         ScanStep step = ScanStep.of(NAME, arguments, running);
-        InputColumns input = ScanStep.input(arguments, step.scan().task().columns());
+        InputColumns input = step.input(arguments, step.scan().task().columns());
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
                         Stream.concat(input.names().stream(), key(step).stream())

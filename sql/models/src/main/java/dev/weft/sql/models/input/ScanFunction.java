@@ -101,7 +101,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         if (step.numbered()) {
             columns.add(step.copyColumn());
         }
-        InputColumns input = ScanStep.input(arguments, columns);
+        InputColumns input = step.input(arguments, columns);
         Buckets passedOver = step.numbered() ? Buckets.NONE : step.repeated();
         return TableFunctionAnalysis.builder()
                 .requiredColumns(ScanStep.INPUT, input.positions())

@@ -42,8 +42,9 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
                 .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, function + " is for the database's own use"));
     }
 
-    static InputColumns input(Map<String, Argument> arguments, List<String> columns) {
-        return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns));
+    InputColumns input(Map<String, Argument> arguments, List<String> columns) {
+        return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns))
+                .withExactHashes(scan.task().exactHashes());
     }
 
     /** The column that numbers the copies of each row from 0. */

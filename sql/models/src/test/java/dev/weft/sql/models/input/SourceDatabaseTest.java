@@ -75,7 +75,7 @@ final class SourceDatabaseTest {
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
         var source = new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0);
         var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty(), 1, 0);
-        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering));
+        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering), true);
         database.scan(source, new SourceScan("first", task));
         database.scan(source, new SourceScan("second", task));
         return queries;

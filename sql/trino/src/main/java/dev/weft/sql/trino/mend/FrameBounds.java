@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 
+import dev.weft.sql.spi.Mend;
 import io.trino.operator.PagesIndex;
 import io.trino.operator.PagesIndexComparator;
 import io.trino.operator.WindowFunctionDefinition;

@@ -1,12 +1,5 @@
 package dev.weft.sql.trino.mend;
 
-import io.trino.sql.tree.Table;
-import io.trino.sql.planner.plan.MarkDistinctNode;
-import io.trino.sql.planner.plan.FilterNode;
-import io.trino.sql.planner.SymbolAllocator;
-import io.trino.sql.ir.IsNull;
-import io.trino.sql.ir.FieldReference;
-import io.trino.spi.type.RowType;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
@@ -18,24 +11,30 @@ import io.trino.Session;
 import io.trino.SystemSessionProperties;
 import io.trino.matching.Captures;
 import io.trino.spi.type.CharType;
+import io.trino.spi.type.RowType;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Scope;
 import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.FieldReference;
 import io.trino.sql.ir.IrExpressions;
+import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolAllocator;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.iterative.Rule;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.EnforceSingleRowNode;
+import io.trino.sql.planner.plan.FilterNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
 import io.trino.sql.planner.plan.LimitNode;
+import io.trino.sql.planner.plan.MarkDistinctNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SimplePlanRewriter.RewriteContext;
@@ -48,6 +47,7 @@ import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.JsonTable;
 import io.trino.sql.tree.Lateral;
 import io.trino.sql.tree.Relation;
+import io.trino.sql.tree.Table;
 import io.trino.sql.tree.Unnest;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -237,7 +237,13 @@ public final class PlanMends {
      */
     @Mend("sql/planner/QueryPlanner.createMergePipeline")
     public static Object changeEachRowOnce(
-            MethodHandle original, Object planner, Table table, Object target, PlanNode rows, Symbol rowId, Symbol change)
+            MethodHandle original,
+            Object planner,
+            Table table,
+            Object target,
+            PlanNode rows,
+            Symbol rowId,
+            Symbol change)
             throws Throwable {
         if (!(rows instanceof FilterNode check && check.getSource() instanceof MarkDistinctNode marking)) {
             return original.invoke(planner, table, target, rows, rowId, change);
@@ -245,7 +251,8 @@ public final class PlanMends {
         Symbol matched = PrivateField.<SymbolAllocator>of(planner.getClass(), "symbolAllocator")
                 .get(planner)
                 .newSymbol("matched", BOOLEAN);
-        var nodes = new PlanNodes(PrivateField.<PlanNodeIdAllocator>of(planner.getClass(), "idAllocator").get(planner));
+        var nodes = new PlanNodes(PrivateField.<PlanNodeIdAllocator>of(planner.getClass(), "idAllocator")
+                .get(planner));
         // A change ends in this flag, its operation and its clause's number.
         int flag = ((RowType) change.type()).getFields().size() - 3;
         PlanNode marked = new MarkDistinctNode(
@@ -256,7 +263,8 @@ public final class PlanMends {
         PlanNode checked = new FilterNode(
                 check.getId(),
                 marked,
-                IrExpressions.ifExpression(new IsNull(matched.toSymbolReference()), Booleans.TRUE, check.getPredicate()));
+                IrExpressions.ifExpression(
+                        new IsNull(matched.toSymbolReference()), Booleans.TRUE, check.getPredicate()));
         return original.invoke(planner, table, target, checked, rowId, change);
     }
 

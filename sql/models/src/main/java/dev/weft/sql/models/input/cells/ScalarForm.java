@@ -7,6 +7,7 @@ import static io.trino.spi.type.RealType.REAL;
 import static io.trino.spi.type.UuidType.UUID;
 
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
@@ -53,6 +54,8 @@ public enum ScalarForm {
     private static final double MILLIS_IN_DAY = 86_400e3;
     private static final double MICROS_IN_DAY = 86_400e6;
     private static final double PICOS_IN_DAY = 86_400e12;
+
+    private static final int DIGITS_IN_ANY_DOUBLE = 15;
 
     private final Kind kind;
 
@@ -142,6 +145,27 @@ public enum ScalarForm {
             case TIMESTAMP, INSTANT -> ticks(type, block, position);
             case OTHER -> throw new EncodingException("A model cannot read values of type " + type.getDisplayName());
         };
+    }
+
+    /** Adds the digits that {@link #hash} rounds away. A value that has none keeps that hash. */
+    long exactHash(Type type, Block block, int position) {
+        long rounded = hash(type, block, position);
+        long rest = switch (type) {
+            case DecimalType _
+            when !isHeldByADouble(decimal(type, block, position)) ->
+                XxHash64.hash(Slices.utf8Slice(text(type, block, position)));
+            case TimestampType time
+            when !time.isShort() -> ((LongTimestamp) type.getObject(block, position)).getPicosOfMicro();
+            case TimestampWithTimeZoneType time
+            when !time.isShort() -> ((LongTimestampWithTimeZone) type.getObject(block, position)).getPicosOfMilli();
+            default -> 0;
+        };
+        return rest == 0 ? rounded : RowHashes.combine(rounded, rest);
+    }
+
+    private static boolean isHeldByADouble(BigDecimal value) {
+        return value.precision() <= DIGITS_IN_ANY_DOUBLE
+                || BigDecimal.valueOf(value.doubleValue()).compareTo(value) == 0;
     }
 
     static long hash(double number) {

@@ -4,6 +4,9 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.RealType.REAL;
+import static io.trino.spi.type.TimeZoneKey.UTC_KEY;
+import static io.trino.spi.type.TimestampType.TIMESTAMP_NANOS;
+import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.spi.block.ArrayBlockBuilder;
@@ -11,6 +14,10 @@ import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Int128;
+import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.util.ArrayList;
@@ -40,6 +47,36 @@ final class BlockCellsTest {
         assertAgreement(INTEGER, 5L, -7L, null, 0L, 16_777_217L);
         assertAgreement(REAL, 0L, (long) ONE, null, (long) MINUS_ZERO, (long) ANOTHER_NAN);
         assertAgreement(DOUBLE, 0.0, 1.5, null, -0.0);
+    }
+
+    @Test
+    void exactHashesTellNeighboursApartAndOlderOnesStayAsTheyWere() {
+        assertToldApartOnlyExactly(
+                DecimalType.createDecimalType(20),
+                Int128.valueOf("89440000000000000000"),
+                Int128.valueOf("89440000000000000001"));
+        assertToldApartOnlyExactly(
+                DecimalType.createDecimalType(18, 17), 100_000_000_000_000_000L, 100_000_000_000_000_001L);
+        assertToldApartOnlyExactly(TIMESTAMP_NANOS, new LongTimestamp(7, 0), new LongTimestamp(7, 1000));
+        assertToldApartOnlyExactly(
+                TIMESTAMP_TZ_MICROS,
+                LongTimestampWithTimeZone.fromEpochMillisAndFraction(7, 0, UTC_KEY),
+                LongTimestampWithTimeZone.fromEpochMillisAndFraction(7, 1_000_000, UTC_KEY));
+    }
+
+    private static void assertToldApartOnlyExactly(Type type, Object round, Object neighbour) {
+        BlockBuilder column = type.createBlockBuilder(null, 2);
+        TypeUtils.writeNativeValue(type, column, round);
+        TypeUtils.writeNativeValue(type, column, neighbour);
+        Block coded = DictionaryBlock.create(3, column.build(), new int[] {0, 1, 1});
+        long[] older = new long[3];
+        new BlockCells(type, coded, false).hashes(older);
+        var exact = new BlockCells(type, coded, true);
+        long[] newer = new long[3];
+        exact.hashes(newer);
+
+        assertThat(older).containsOnly(newer[0]);
+        assertThat(newer[1]).isNotEqualTo(newer[0]).isEqualTo(exact.hash(1));
     }
 
     private static void assertAgreement(Type type, Object... values) {
