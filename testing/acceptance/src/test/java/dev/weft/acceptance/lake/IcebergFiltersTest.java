@@ -3,6 +3,8 @@ package dev.weft.acceptance.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
@@ -267,6 +269,38 @@ final class IcebergFiltersTest {
 
         String texts = "SELECT CAST(c AS varchar) FROM %s ORDER BY c";
         assertThat(sql.column(texts.formatted(table))).isEqualTo(sql.column(texts.formatted(times)));
+    }
+
+    @Test
+    void anEqualityDeleteByANestedFieldIsRefused() {
+        String table = create("PARQUET", null, "row(a integer)", List.of("ROW(1)", "ROW(2)"));
+        deleteByKey(table, "c.a", "2");
+
+        for (String statement : List.of("TABLE %s", "ALTER TABLE %s EXECUTE optimize")) {
+            assertThatThrownBy(() -> sql.run(statement.formatted(table))).hasMessageContaining("by a nested");
+        }
+    }
+
+    @Test
+    void aDeleteCountsTheRowsThatEqualityDeletesHaveLeft() {
+        String table = create("PARQUET", null, "integer", List.of("1", "1", "1", "2", "3"));
+        deleteByKey(table, "c", "1");
+
+        assertThat(sql.execute("DELETE FROM " + table)).isEqualTo(2);
+        assertThat(matching(table, "true")).isEmpty();
+    }
+
+    private static void deleteByKey(String table, String key, String value) {
+        Path libraries = Distribution.launcher().getParent().resolveSibling("lib");
+        Command.run(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        "%1$s/lake/*:%1$s/third-party/*".formatted(libraries),
+                        Distribution.sourceRoot() + "/testing/acceptance/src/test/iceberg/DeleteByKey.java",
+                        dir.resolve(table).toString(),
+                        key,
+                        value)
+                .orThrow();
     }
 
     private static Object snapshot(String table) {

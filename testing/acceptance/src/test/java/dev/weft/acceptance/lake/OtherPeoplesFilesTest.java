@@ -372,6 +372,21 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void twoMergesCannotInsertOneKeyIntoDifferentPartitions() throws IOException {
+        try (var lake = Warehouse.attach("upserted", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t WITH (partitioning = ARRAY['p']) AS SELECT BIGINT '0' x, 0 p");
+            String merge =
+                    "MERGE INTO %s.main.t t USING (%s) s ON t.x = s.x WHEN NOT MATCHED THEN INSERT VALUES (s.x, %d)";
+            var slow = held(merge.formatted(lake.name(), HELD_ROW, 1));
+            lake.execute(merge.formatted(lake.name(), "SELECT 1 x", 2));
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("conflicting files");
+            assertThat(lake.session().column("SELECT p FROM t WHERE x = 1")).containsExactly(2);
+        }
+    }
+
+    @Test
     void aWriteOutlivesChangesThatLeaveItsFilesReadable() throws IOException {
         try (var lake = Warehouse.attach("evolving", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t (x integer)");

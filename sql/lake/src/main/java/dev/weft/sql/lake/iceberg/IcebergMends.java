@@ -12,10 +12,19 @@ import static org.apache.iceberg.expressions.Expressions.or;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.spi.Overlay;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.IcebergMetadata;
+import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.PartitionData;
 import io.trino.plugin.iceberg.PartitionTransforms.ColumnTransform;
 import io.trino.plugin.iceberg.TypeConverter;
+import io.trino.plugin.iceberg.delete.DeleteFile;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
@@ -23,14 +32,19 @@ import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expression;
@@ -111,16 +125,13 @@ public final class IcebergMends {
     }
 
     /**
-     * Trino narrows the search for conflicts to the partitions that a change has touched, and fails if one is NaN, which
-     * no set of values can hold. Where that can be, the search is not narrowed.
+     * Trino looks for conflicts only in the partitions that a change has written, so two MERGEs can insert one key into
+     * two. It also fails if one of them is NaN. Conflicts are sought in all that the change has read.
      */
     @Mend("plugin/iceberg/IcebergMetadata.extractTupleDomainsFromCommitTasks")
-    public static Object touchedPartitions(
-            MethodHandle original, Object handle, Table table, List<?> files, Object types) throws Throwable {
-        boolean mayBeNan = table.spec().partitionType().fields().stream()
-                .map(Types.NestedField::type)
-                .anyMatch(type -> type instanceof Types.DoubleType || type instanceof Types.FloatType);
-        return mayBeNan ? TupleDomain.all() : original.invoke(handle, table, files, types);
+    public static Object partitionsOfConflicts(
+            MethodHandle original, Object handle, Object table, Object files, Object types) {
+        return TupleDomain.all();
     }
 
     /** Trino reads a file's bounds in the types of the last write, although a column may have been widened since. */
@@ -165,6 +176,40 @@ public final class IcebergMends {
         return paths.stream()
                 .filter(path -> !path.toString().endsWith(".puffin"))
                 .collect(Collectors.toSet());
+    }
+
+    /** Trino looks for the key of an equality delete among the table's columns. For a field of a row it reads NULL, which matches every row. */
+    @Mend("plugin/iceberg/IcebergPageSourceProvider.requiredColumnsForDeletes")
+    public static Object keysOfDeletions(
+            MethodHandle original, Object reader, Schema schema, List<DeleteFile> deletions) throws Throwable {
+        for (DeleteFile deletion : deletions) {
+            if (deletion.equalityFieldIds().stream()
+                    .anyMatch(key -> schema.asStruct().field(key) == null)) {
+                throw new TrinoException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        deletion.path()
+                                + " deletes rows by a nested or dropped field, which is not supported; have the program that wrote it compact the table");
+            }
+        }
+        return original.invoke(reader, schema, deletions);
+    }
+
+    /** Trino counts the rows of whole files that it deletes, and takes each key of an equality delete for one row fewer. */
+    @Mend("plugin/iceberg/IcebergMetadata.applyDelete")
+    public static Object deleteWholeFiles(
+            MethodHandle original, IcebergMetadata metadata, ConnectorSession session, ConnectorTableHandle handle)
+            throws Throwable {
+        var scan = (IcebergTableHandle) handle;
+        Method load = IcebergMetadata.class.getDeclaredMethod(
+                "getIcebergTable", ConnectorSession.class, SchemaTableName.class);
+        load.setAccessible(true);
+        var table = (Table) Overlay.call(metadata, load, new Object[] {session, scan.getSchemaTableName()});
+        boolean hasKeys = Optional.ofNullable(table.currentSnapshot())
+                .map(Snapshot::summary)
+                .map(summary -> summary.get(SnapshotSummary.TOTAL_EQ_DELETES_PROP))
+                .filter(count -> !count.equals("0"))
+                .isPresent();
+        return hasKeys ? Optional.empty() : original.invoke(metadata, session, handle);
     }
 
     private static boolean isFloating(Type type) {
