@@ -3,7 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
-- **Found by** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
+- **Found by:** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
 - **Reproduction:** none
 - **Test:** `ErrandsTest.cancellingDoesNotWaitForADisk`, `VersionSaverTest.closingDoesNotWaitForADisk`
 

@@ -3,7 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** open
-- **Found by** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
+- **Found by:** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
 - **Reproduction:** none
 - **Test:** `JobStateMachineTest.aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne`, which shows the wait for a node's share, and not that for a leader
 - **Known issue:** A node whose disk takes many seconds for each sync, but under 30, stays in its jobs, and a gateway with such a disk keeps the lead. Each commit then waits for that disk, which can take over a minute, and some reads may wait too. Nothing is lost. Stop that node, and the others go on without it.

@@ -3,7 +3,7 @@
 - **Area:** store
 - **Class:** HANG
 - **State:** fixed
-- **Found by** a tester of the operator's tools, on a84f818c
+- **Found by:** a tester of the operator's tools, on a84f818c
 - **Reproduction:** none
 - **Test:** `StoreNodeTest.aDeadNodeDrainsWhileAJobKeepsItsSpoolButNotWhileAWriteIsUnderWay`
 
