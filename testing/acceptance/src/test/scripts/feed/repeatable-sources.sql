@@ -97,3 +97,19 @@ SELECT map_keys(histogram(-id)) AS keys, histogram(id) FILTER (WHERE id > 9) IS 
 SELECT DISTINCT map_keys(histogram(-id) OVER ()) AS keys FROM readings;
 > keys
 > [-5, -4, -3, -2, -1]
+
+-- Among rows that are equally near, NEAREST takes the same one in whatever order they come. The other side may have any types.
+SELECT t.symbol, t.tags['n'] AS n, q.price
+FROM (SELECT n AS symbol, 5 AS moment, MAP(ARRAY['n'], ARRAY[n]) AS tags FROM UNNEST(ARRAY[1, 2, 3]) u(n)) t
+LEFT JOIN NEAREST (FROM (VALUES (1, 4, 7), (1, 4, 8), (1, 3, 1), (2, 4, 8), (2, 4, 7)) q(symbol, moment, price)
+    WHERE q.symbol = t.symbol MATCH q.moment <= t.moment) ON true
+ORDER BY 1;
+> symbol | n | price
+> 1 | 1 | 7
+> 2 | 2 | 7
+> 3 | 3 | NULL
+SELECT count(DISTINCT CAST(q.price AS varchar)) AS signs FROM (VALUES (1, 5), (2, 5)) t(symbol, moment)
+CROSS JOIN NEAREST (FROM (VALUES (1, 4, 0e0), (1, 4, -0e0), (2, 4, -0e0), (2, 4, 0e0)) q(symbol, moment, price)
+    WHERE q.symbol = t.symbol MATCH q.moment <= t.moment);
+> signs
+> 1

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.plan;
 import static io.trino.sql.planner.plan.FrameBoundType.CURRENT_ROW;
 import static io.trino.sql.planner.plan.FrameBoundType.UNBOUNDED_FOLLOWING;
 import static io.trino.sql.planner.plan.FrameBoundType.UNBOUNDED_PRECEDING;
+import static io.trino.sql.planner.plan.TopNRankingNode.RankingType.ROW_NUMBER;
 
 import com.google.common.collect.Maps;
 import io.trino.spi.connector.SortOrder;
@@ -10,8 +11,10 @@ import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.AssignUniqueId;
 import io.trino.sql.planner.plan.DataOrganizationSpecification;
 import io.trino.sql.planner.plan.DistinctLimitNode;
+import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.LimitNode;
 import io.trino.sql.planner.plan.OffsetNode;
 import io.trino.sql.planner.plan.PlanNode;
@@ -19,6 +22,7 @@ import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SortNode;
 import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TopNNode;
+import io.trino.sql.planner.plan.TopNRankingNode;
 import io.trino.sql.planner.plan.WindowFrameType;
 import io.trino.sql.planner.plan.WindowNode;
 import java.util.Comparator;
@@ -57,6 +61,12 @@ record BreakTies() implements PlanOptimizer {
             case OffsetNode offset when !isOrdered(offset) -> throw unordered("OFFSET");
             case DistinctLimitNode _ -> throw unordered("LIMIT");
             case WindowNode window when !numbersCopies(window) -> total(window, context.idAllocator());
+            case TopNRankingNode nearest
+            when nearest.getRankingType() == ROW_NUMBER ->
+                reordered(
+                        nearest,
+                        nearest.getSource(),
+                        total(Optional.of(nearest.getOrderingScheme()), ofCandidates(nearest), "NEAREST"));
             default -> node;
         });
     }
@@ -99,6 +109,29 @@ record BreakTies() implements PlanOptimizer {
         return byPeers.isEmpty()
                 ? result
                 : new WindowNode(ids.getNextId(), result, window.getSpecification(), byPeers, Set.of(), 0);
+    }
+
+    /** The columns in which the candidates of a {@code NEAREST} can differ. Those of the row that they are joined to cannot. */
+    static List<Symbol> ofCandidates(TopNRankingNode nearest) {
+        List<Symbol> shared = belowProjections(nearest.getSource()) instanceof JoinNode join
+                        && belowProjections(join.getLeft()) instanceof AssignUniqueId rows
+                        && nearest.getPartitionBy().contains(rows.getIdColumn())
+                ? join.getLeft().getOutputSymbols()
+                : nearest.getPartitionBy();
+        return nearest.getSource().getOutputSymbols().stream()
+                .filter(column -> !shared.contains(column))
+                .toList();
+    }
+
+    static PlanNode reordered(TopNRankingNode ranking, PlanNode source, Optional<OrderingScheme> order) {
+        return new TopNRankingNode(
+                ranking.getId(),
+                source,
+                new DataOrganizationSpecification(ranking.getPartitionBy(), order),
+                ranking.getRankingType(),
+                ranking.getRankingSymbol(),
+                ranking.getMaxRankingPerPartition(),
+                ranking.isPartial());
     }
 
     /** Such a window needs no order, since its tied rows are the same. Without one it holds only their keys. */

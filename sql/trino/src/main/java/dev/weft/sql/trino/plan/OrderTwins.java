@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.plan;
 
+import static io.trino.sql.planner.plan.TopNRankingNode.RankingType.ROW_NUMBER;
+
 import io.trino.spi.connector.SortOrder;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.Row;
@@ -10,6 +12,7 @@ import io.trino.sql.planner.plan.DataOrganizationSpecification;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.SortNode;
 import io.trino.sql.planner.plan.TopNNode;
+import io.trino.sql.planner.plan.TopNRankingNode;
 import io.trino.sql.planner.plan.WindowNode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -50,6 +53,12 @@ record OrderTwins(Twins twins) implements PlanOptimizer {
                             window.getPartitionBy(), refine(window.getOrderingScheme(), columns, extra));
                     yield new WindowNode(
                             window.getId(), extra.source(), specification, window.getWindowFunctions(), Set.of(), 0);
+                }
+                case TopNRankingNode nearest
+                when nearest.getRankingType() == ROW_NUMBER -> {
+                    Optional<OrderingScheme> order =
+                            refine(Optional.of(nearest.getOrderingScheme()), BreakTies.ofCandidates(nearest), extra);
+                    yield BreakTies.reordered(nearest, extra.source(), order);
                 }
                 default -> node;
             };
