@@ -64,7 +64,7 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 | 55 | Some tests are skipped on a machine with only loopback | Fixed | The suite's last line counts them |
 | 56 | Five tests were loosened after they had failed | Reviewed | [The verdicts](testing.md#changes-to-fault-tests). The referee's hides only row 1 |
 | 57 | The checker was changed after it had failed, and forgives five seconds of a cut | Reviewed | [The verdicts](testing.md#changes-to-fault-tests). Promise 4 itself allows a commit five seconds after a cut |
-| 58 | Only three planted bugs were run again, and nothing on the last two commits | Not tried | [The checks since](promise-checks.md) name their commits. The planted bugs have not all been run again on real processes |
+| 58 | Only three planted bugs were run again, and nothing on the last two commits | Fixed | [The checks since](promise-checks.md) name their commits, and [all eight planted bugs](promise-checks.md#the-planted-bugs) were caught on real processes |
 | 59 | A failed first scan was not logged | Fixed | [Details](bugs/small-nodes-went-deaf-while-binding.md) |
 | 60 | A lost best version was passed over | Fixed | [Details](bugs/lost-best-version-was-passed-over.md) |
 | 61 | A restore shortened the history | Fixed | [Details](bugs/restore-past-a-lost-version-shortened-the-history.md) |

@@ -193,3 +193,31 @@ The clients' errors in the outside checker's records, and the errors in the logs
 
 On 2514f05a the suite ran in a fresh clone with an empty Maven cache, beside other work, and took 22 minutes: 2,409 passed, 28 were skipped for known bugs, and one failed.
 That was [a read which got no answer for 5 s](testing.md#tests-that-failed-only-now-and-then) in a starved JVM. The machine used at most 55 GB of memory. The 162 reproductions have not all been run again since a77b0936.
+
+## Four testers, on a84f818c
+
+Four testers who had written none of the code each had about an hour with the unchanged programs, every node its own process. **They found 27 new bugs, and most of them needed no fault at all.**
+
+| The tester's part | New bugs | What held |
+|---|---|---|
+| The core | 4 wrong answers: in `MERGE`, in a source with a `NEAREST` join, in long decimal ids, and in a prediction that takes a gradient | With a checker of their own, 1,211 writes and 63 models through kills, pauses and wiped disks. Without faults, 750 writes against SQLite, 254 models with equal bits on other layouts, and 109 programs against NumPy; one more differed, apparently because it diverged. One wiping of two disks lost four files, which seem to have been checkpoints with two copies, but were not identified |
+| Clients and connectors | 13, all in attached catalogs, of which six lost data. The worst was [a plain `DELETE`](bugs/iceberg-delete-took-the-partition-of-null.md) | Concurrent Iceberg writers, 276 Iceberg writes through five kills, unloading and loading in three formats, exported models, JDBC's parameters, and pages that were fetched twice. S3 and catalog services were not tried |
+| The operator's tools | 8: in drains, the replacement of a gateway, restores, and `weft status` | 211 answers across an upgrade and restores of a guarded cluster; six kinds of job that ran during an upgrade or a backup; 13 replacements, moves and restarts under load; an encrypted recovery. Five gateways were not tried |
+| The promises | 2, below | The runs below |
+
+*The extended checker* is the outside one with further clients, rules and faults, among them guarded clusters, attached catalogs, and writers that cancel or drop their connection near the commit. Nodes had 1536 MB, and shared six cores with their clients.
+
+| Run | Seed | Faults | Statements | Outcome |
+|---|--:|---|--:|---|
+| The outside checker, 5 nodes, 420 s | 770131 | 14: an empty disk, a long pause, a split, the leader cut off, a cut and a deaf node at a commit, a closed port, 3 cut links, 4 spells of resets | 4,947, of which 3,330 confirmed | All 28 held |
+| `weft faults --nodes 4 --seconds 330 --guarded --chores --releases --joins --storms 0.3`, beside the first run | 770232 | 4: wiped-disk 2, mislaid-disk, kill-worker | 6,089, of which 2,475 failed | **`RECOVERS` broken**, see below. The other 21 kept. Twice over 20 s without a commit |
+| The extended checker, guarded, 4 nodes, 300 s | 770333 | 16, among them five at a commit, rot, and two nodes cut off | 3,220, of which 2,462 confirmed | **[Attached catalogs were denied](bugs/attached-catalogs-vanished-without-a-majority.md)** |
+| A script aimed at single promises, 5 nodes | 770434 | Kills, pauses, two wiped and two mislaid disks, a drain, a restart while a gateway was down | 690 inserts, of which 613 confirmed and kept | **P40, P90, P93 and P102 broken**, all by bugs that were known and open. Those behind P40 have been fixed since |
+| The extended checker, guarded, 4 nodes, 400 s | 770535 | 19, among them all nodes killed, a split, rot and an orderly stop | 5,227, of which 3,416 confirmed | Attached catalogs again, and **[a wrong error code](bugs/commands-blamed-the-user-for-dead-nodes.md)** |
+| `weft faults --nodes 4 --seconds 330 --embed --imports --releases --backups --storms 0.2` | 770636 | 21: flapping 4, pause-leader 4, two each of clock-jump, failed-writes-all, flipped-files and full-disk, failed-syncs, failing-disk, one-way, slow-syncs, squeeze-gateways | 6,517, of which 373 failed | All 22 kept |
+| The extended checker, 5 nodes, 330 s | 770737 | 9, among them an old and an empty disk, and two nodes killed at once | 6,632, of which 5,436 confirmed | All held |
+
+The extended checker ran without the original's clients, so only its own rules, `RECOVERS` and `SPACE_RETURNS` judged there. Two more of its verdicts were mistakes in its new rules: one on a checkpoint whose two disks were wiped, and one on `SHOW USERS`.
+P10 to P12, P76, P96, P97, P117 and P120 were not checked, and ten promises only in part.
+
+In seed 770232, two statements at one gateway took over 180 s. That gateway started twice in this time, for about 115 s each on starved cores, and served for 39 s in between.

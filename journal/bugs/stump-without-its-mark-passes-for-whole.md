@@ -3,6 +3,7 @@
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** fixed
+- **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
 - **Test:** `CatalogRecoveryTest.aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog`, `LoneGatewayTest.aLastSegmentThatIsLostTogetherWithTheMarkStopsIt`, `CatalogFolderTest.aFolderWithoutItsMarkCountsAsCutUntilItsLogGrowsWhicheverStepOfMendingFails`, `CatalogFolderTest.aFolderWithoutItsMarkCountsAsCutUntilItsCatchUpIsWhole`, `CatalogFolderTest.duringACatchUpOnlyTheMarkOfTheKeptHistoryDecides`
 
