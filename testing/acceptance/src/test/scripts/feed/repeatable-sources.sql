@@ -113,3 +113,12 @@ CROSS JOIN NEAREST (FROM (VALUES (1, 4, 0e0), (1, 4, -0e0), (2, 4, -0e0), (2, 4,
     WHERE q.symbol = t.symbol MATCH q.moment <= t.moment);
 > signs
 > 1
+
+-- A mean of intervals loses no short one beside a long one.
+CREATE VIEW waits AS SELECT * FROM (VALUES INTERVAL '999999999' DAY, INTERVAL '0.003' SECOND, NULL, INTERVAL -'999999999' DAY) t(wait);
+SELECT to_milliseconds(avg(wait)) AS mean, avg(wait) FILTER (WHERE wait IS NULL) IS NULL AS none FROM waits;
+> mean | none
+> 1 | true
+SELECT DISTINCT to_milliseconds(avg(wait) OVER ()) AS mean FROM waits;
+> mean
+> 1

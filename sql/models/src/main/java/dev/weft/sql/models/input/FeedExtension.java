@@ -2,6 +2,7 @@ package dev.weft.sql.models.input;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.models.input.exact.DoubleAggregates;
+import dev.weft.sql.models.input.exact.IntervalAggregates;
 import dev.weft.sql.models.input.exact.RealAggregates;
 import dev.weft.sql.models.input.exact.SpreadAggregates;
 import dev.weft.sql.models.input.exact.TwinFunctions;
@@ -58,6 +59,7 @@ public final class FeedExtension implements Extension {
                 return Set.of(
                         DoubleAggregates.class,
                         RealAggregates.class,
+                        IntervalAggregates.class,
                         SpreadAggregates.class,
                         TwinFunctions.class,
                         TwinFunctions.Bits.class,

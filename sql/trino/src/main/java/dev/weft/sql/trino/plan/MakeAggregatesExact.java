@@ -2,6 +2,7 @@ package dev.weft.sql.trino.plan;
 
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
+import static io.trino.type.IntervalDayTimeType.INTERVAL_DAY_TIME;
 
 import com.google.common.collect.Maps;
 import io.trino.metadata.Metadata;
@@ -94,7 +95,8 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private ResolvedFunction exact(ResolvedFunction function, boolean ordered) {
         String name = function.name().functionName();
         Type result = function.signature().getReturnType();
-        if (ARITHMETIC.contains(name) && (result.equals(DOUBLE) || result.equals(REAL))) {
+        boolean summedInADouble = name.equals("avg") && result.equals(INTERVAL_DAY_TIME);
+        if (summedInADouble || ARITHMETIC.contains(name) && (result.equals(DOUBLE) || result.equals(REAL))) {
             return metadata.resolveBuiltinFunction(
                     EXACT + name,
                     TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
