@@ -1,11 +1,13 @@
 package dev.weft.simulation.training;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.simulation.training.world.Boot;
 import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +19,7 @@ final class StallWatch {
     private static final int SILENT_LOOKS_MAX = 15;
 
     /** Where a job was seen to stand. If the same is seen again, nothing has happened. */
-    private record Position(Boot leader, Job job, long iteration, String activity) {}
+    private record Position(Boot leader, Job job, long iteration, long committed, String activity) {}
 
     private final World world;
     private final Map<Position, Integer> silentLooks = new HashMap<>();
@@ -45,14 +47,16 @@ final class StallWatch {
             return;
         }
         LongFunction<JobStatus> statuses = gateway.training.statuses();
-        for (Job job : Jobs.all(gateway.catalog().latest()).stream()
-                .filter(Job::isActive)
-                .toList()) {
+        Snapshot snapshot = gateway.catalog().latest();
+        for (Job job : Jobs.all(snapshot).stream().filter(Job::isActive).toList()) {
             JobStatus status = statuses.apply(job.id());
             var position = new Position(
                     gateway,
                     job,
                     status.iteration().orElse(-1),
+                    job.recipe()
+                            .map(recipe -> Versions.latestNumber(snapshot, recipe.model()))
+                            .orElse(-1L),
                     status.activity().orElse(""));
             if (status.stalledBecause().isPresent()) {
                 world.count("explained stall");
