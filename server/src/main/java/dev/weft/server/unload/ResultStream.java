@@ -87,8 +87,10 @@ final class ResultStream implements AutoCloseable {
 
     private void fetch(HttpRequest.Builder request) throws IOException, InterruptedException {
         try (JsonParser parser = Json.MAPPER.createParser(send(request.build()))) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw GatewayLost.midway("it answered without a result", null);
+            }
             next = null;
-            parser.nextToken();
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
                 String field = parser.currentName();
                 parser.nextToken();

@@ -74,7 +74,7 @@ public final class SlowClients extends Handler.Wrapper {
      */
     public static void guard(HttpServer http) {
         Server server = PrivateField.<Server>of(HttpServer.class, "server").get(http);
-        var guard = new SlowClients(limitTransfers(server.getHandler()));
+        var guard = new SlowClients(limitTransfers(new UnansweredPolls(server.getHandler())));
         guard.setServer(server);
         server.addManaged(guard);
         PrivateField.of(Handler.Wrapper.class, "_handler").set(server, guard);

@@ -3,12 +3,14 @@ package dev.weft.sql.trino.web;
 import static io.trino.spi.StandardErrorCode.GENERIC_INTERNAL_ERROR;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.store.LostFileException;
 import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import io.trino.client.FailureInfo;
 import io.trino.client.QueryError;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,11 +36,24 @@ final class StoreErrors {
         if (!UNNAMED.contains(error.getErrorName())) {
             return error;
         }
-        return Stream.iterate(error.getFailureInfo(), Objects::nonNull, FailureInfo::getCause)
-                .map(failure -> BY_CLASS.get(failure.getType()))
+        List<String> causes = Stream.iterate(error.getFailureInfo(), Objects::nonNull, FailureInfo::getCause)
+                .map(FailureInfo::getType)
+                .toList();
+        return causes.stream()
+                .map(BY_CLASS::get)
                 .filter(Objects::nonNull)
                 .reduce((_, inner) -> inner)
                 .map(code -> QueryErrors.of(code, error.getMessage()))
-                .orElse(error);
+                .orElseGet(() -> isOutageBeforeCommit(causes)
+                        ? QueryErrors.of(
+                                WeftError.CATALOG_UNAVAILABLE,
+                                error.getMessage() + "; nothing was changed, and the statement can be retried")
+                        : error);
+    }
+
+    /** The store passes on the catalog's own failure when it cannot look up or record where files go. */
+    private static boolean isOutageBeforeCommit(List<String> causes) {
+        return causes.contains(CatalogUnavailable.class.getName())
+                && !causes.contains(CatalogUnavailable.DuringCommit.class.getName());
     }
 }
