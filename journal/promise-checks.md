@@ -221,3 +221,5 @@ The extended checker ran without the original's clients, so only its own rules, 
 P10 to P12, P76, P96, P97, P117 and P120 were not checked, and ten promises only in part.
 
 In seed 770232, two statements at one gateway took over 180 s. That gateway started twice in this time, for about 115 s each on starved cores, and served for 39 s in between.
+The two were sent during the first start, with 22 others that ended 17 to 35 s after it. After the second start, the like took up to 47 s, as did the same client's next `MERGE`. So the two were probably still at work when the gateway was wiped,
+and JDBC then tried again until the limit had passed: seven later statements that the wipe cut off failed only once the gateway was back. Nothing in the record points to a hang, but it does not rule one out, since the gateway's log was not kept.

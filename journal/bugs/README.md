@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 436, 410 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 438, 412 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -195,6 +195,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
 | PROMISE | [A lost version whose manifest filled a gap in a history failed every later backup to the same folder](lost-version-that-filled-a-gap-failed-backups.md) |  | fixed |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
+| PROMISE | [An outage of the catalog could fail an `INSERT` as an internal error](outage-under-the-store-was-an-internal-error.md) |  | fixed |
 | PROMISE | [The wait for a third copy began again whenever every gateway restarted](restarts-put-off-the-third-copy.md) |  | fixed |
 | PROMISE | [`weft restore` committed versions with one copy, and `min_copies` said 2](restored-versions-claimed-more-copies-than-they-had.md) | I3 | fixed |
 | PROMISE | [A running query lost `m.inputs` when the model was replaced](running-query-lost-a-models-inputs.md) | A5 | fixed |
@@ -325,6 +326,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A file of an attached folder that was replaced within a second could keep its old columns in a gateway's memory](replaced-file-kept-its-remembered-columns.md) |  | fixed |
 | WRONG | [A restore changed a view whose text held the name of a file](restore-changed-a-text-that-named-a-file.md) |  | fixed |
 | WRONG | [Two MERGEs inserted one key into two partitions of an Iceberg table](two-merges-inserted-one-key-into-two-partitions.md) |  | fixed |
+| WRONG | [`weft unload` took a gateway that was being stopped for the end of its rows](unload-took-a-stopping-gateway-for-the-end.md) |  | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | HOLE | [An unload or an export over a file with an access control list opened it to the file's group](replaced-file-lost-its-access-control-list.md) |  | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |

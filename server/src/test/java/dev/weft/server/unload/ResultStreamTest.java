@@ -30,7 +30,8 @@ final class ResultStreamTest {
             }
         });
         gateway.start();
-        try (var rows = new ResultStream(Gateway.onThisMachine(gateway.getAddress().getPort()), "TABLE t")) {
+        try (var rows =
+                new ResultStream(Gateway.onThisMachine(gateway.getAddress().getPort()), "TABLE t")) {
             assertThat(rows.nextRow()).isEqualTo(List.of("1"));
             assertThatThrownBy(rows::nextRow).isInstanceOf(GatewayLost.class);
         } finally {
