@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 438, 412 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 444, 418 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -148,6 +148,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
+| PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [A window's range failed if it reached beyond its key's type](range-frame-beyond-its-type-fails.md) |  | fixed |
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
@@ -291,6 +292,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
 | LOSS | [A refused CREATE MATERIALIZED VIEW deleted a whole folder of an Iceberg catalog](refused-view-deleted-a-folder.md) | E1 | fixed |
 | LOSS | [A slow CREATE OR REPLACE was confirmed though a DROP TABLE had deleted its files](replace-committed-files-that-were-deleted.md) | E26 | fixed |
+| LOSS | [A replacement that gave a partition column another type broke an Iceberg table](replacement-with-a-retyped-partition-column-broke-the-table.md) |  | fixed |
 | LOSS | [A Parquet file that was put back into the folder that Weft wrote it for was passed over, and later deleted](returned-parquet-file-is-taken-for-a-leftover.md) |  | fixed |
 | LOSS | [ROLLBACK was confirmed though DROP TABLE had already deleted a folder of Parquet](rollback-did-not-undo-folder-writes.md) | E5 | fixed |
 | LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
@@ -315,6 +317,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
+| WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
 | WRONG | [A load replaced a file's NULLs by its folder's value, and converted that value without a field's checks](load-changed-the-values-that-folders-name.md) | E23 | fixed |
 | WRONG | [A load rounded or converted values inside maps and rows that it refuses in a plain column](load-changed-values-in-maps-and-rows.md) | E15 | fixed |
 | WRONG | [An old version of an Iceberg table was filtered by the new columns](old-iceberg-version-was-filtered-by-new-columns.md) |  | fixed |
@@ -322,9 +325,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
 | WRONG | [A load of Parquet cut the trailing spaces off a text that was too long for its column](parquet-load-cut-off-spaces.md) |  | fixed |
 | WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |
+| WRONG | [Iceberg partitions of nanoseconds could not be filtered](partitions-of-nanoseconds-could-not-be-filtered.md) |  | fixed |
 | WRONG | [A reader got no rows and no error while a folder of Parquet was dropped and written again](reader-saw-an-empty-folder-table.md) | E10 | fixed |
 | WRONG | [A file of an attached folder that was replaced within a second could keep its old columns in a gateway's memory](replaced-file-kept-its-remembered-columns.md) |  | fixed |
 | WRONG | [A restore changed a view whose text held the name of a file](restore-changed-a-text-that-named-a-file.md) |  | fixed |
+| WRONG | [A row was read as NULL once the fields in its file were dropped](row-without-its-stored-fields-was-read-as-null.md) |  | fixed |
 | WRONG | [Two MERGEs inserted one key into two partitions of an Iceberg table](two-merges-inserted-one-key-into-two-partitions.md) |  | fixed |
 | WRONG | [`weft unload` took a gateway that was being stopped for the end of its rows](unload-took-a-stopping-gateway-for-the-end.md) |  | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
@@ -339,6 +344,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
+| PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |

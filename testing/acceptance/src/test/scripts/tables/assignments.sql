@@ -124,3 +124,8 @@ WITH RECURSIVE n(i, s) AS (SELECT BIGINT '1', s FROM over_base UNION ALL SELECT 
 > i | s
 > 1 | ab
 > 2 | x
+EXECUTE IMMEDIATE 'CREATE OR REPLACE VIEW over_base AS SELECT ? s' USING 5;
+> ERROR: A view cannot have parameters; write their values into its query
+SELECT s FROM over_base;
+> s
+> ab

@@ -208,6 +208,87 @@ final class IcebergFiltersTest {
         checkReads(table, "c.a.b = 1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"month(c), date, varchar", "'bucket(c, 4)', integer, double", "c, integer, row(a integer)"})
+    void aReplacementThatNoEarlierPartitioningFitsIsRefused(String partition, String type, String other) {
+        String table = create("PARQUET", partition, type, List.of("NULL"));
+        String replace = "CREATE OR REPLACE TABLE %s AS SELECT 1 id, CAST(NULL AS %s) ".formatted(table, other);
+
+        assertThatThrownBy(() -> sql.execute(replace + "c")).hasMessageContaining("give it another name");
+
+        checkReads(table, "c IS NULL");
+        sql.execute(replace + "d");
+        checkReads(table, "d IS NULL");
+    }
+
+    @Test
+    void anOldVersionIsReadWithoutThePartitioningOfItsReplacement() {
+        String table = create("PARQUET", null, "varchar", List.of("'2024-01-05'"));
+        String first = asItIsNow(table);
+
+        sql.execute(
+                "CREATE OR REPLACE TABLE %1$s WITH (partitioning = ARRAY['month(c)']) AS SELECT id, CAST(c AS date) c FROM %1$s"
+                        .formatted(table));
+
+        checkReads(first, "c = '2024-01-05'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"integer, -2147483648, -2147483640", "bigint, -9223372036854775808, -9223372036854775800"})
+    void theLeastNumberBoundsATruncatedPartition(String type, String least, String first) {
+        String table = create("AVRO", "truncate(c, 10)", type, List.of("5", "500", "-20", first, "NULL"));
+
+        checkReads(
+                table, "c >= " + least, "c BETWEEN %s AND 9".formatted(least), "c < %s OR c IS NULL".formatted(first));
+        assertThatThrownBy(() -> sql.execute("INSERT INTO %s VALUES (9, %s, false)".formatted(table, least)))
+                .hasMessageContaining("too low");
+        checkChanges(table, "c > " + least);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"c, timestamp(9)", "c, timestamp(9) with time zone", "day(c), timestamp(9)"})
+    void partitionsOfNanosecondsAreFiltered(String partition, String type) {
+        String table = "t" + tables++;
+        String time = "CAST(TIMESTAMP '%s UTC' AS " + type + ")";
+        String early = time.formatted("1970-01-01 00:00:01");
+        String late = time.formatted("2024-01-05 10:00:00");
+        sql.execute("""
+                CREATE TABLE %s WITH (format_version = 3, partitioning = ARRAY['%s']) AS
+                SELECT *, false changed FROM (VALUES (0, %s), (1, %s), (2, %s), (3, NULL)) t(id, c)
+                """.formatted(table, partition, early, late, time.formatted("2025-01-01 00:00:00")));
+
+        checkReads(table, "c < DATE '9999-12-31'", "c IN (%s, %s) OR c IS NULL".formatted(early, late));
+        checkChanges(table, "c IN (%s, %s)".formatted(early, late));
+    }
+
+    @Test
+    void aRowIsNotTakenForNullOnceItsStoredFieldsAreGone() throws IOException {
+        String table = create("PARQUET", null, "row(a integer)", List.of("ROW(1)"));
+        sql.execute("ALTER TABLE %s ADD COLUMN c.b integer".formatted(table));
+
+        assertThatThrownBy(() -> sql.execute("ALTER TABLE %s DROP COLUMN c.a".formatted(table)))
+                .hasMessageContaining("must keep one of the fields");
+        checkReads(table, "c IS NOT NULL", "c.b IS NULL");
+
+        // Another program drops the field, and adds one of the same name.
+        Path version = dir.resolve(table + "/metadata/v2.metadata.json");
+        Files.writeString(
+                version, Files.readString(version).replace("\"id\":4,\"name\":\"a\"", "\"id\":6,\"name\":\"a\""));
+        assertThatThrownBy(() -> sql.run("SELECT c FROM " + table)).hasMessageContaining("only dropped fields");
+    }
+
+    @Test
+    void anOldVersionIsReadAlthoughALaterPartitionHasTheNameOfItsColumn() {
+        String table = create("PARQUET", null, "integer", List.of("10", "20"));
+        String first = asItIsNow(table);
+        sql.execute("ALTER TABLE %s DROP COLUMN c".formatted(table));
+        sql.execute("ALTER TABLE %s RENAME COLUMN id TO c".formatted(table));
+        sql.execute("ALTER TABLE %s SET PROPERTIES partitioning = ARRAY['c']".formatted(table));
+        sql.execute("INSERT INTO %s VALUES (5, false)".formatted(table));
+
+        checkReads(first, "c = 10", "id = 1");
+    }
+
     @Test
     void aRollbackBringsBackNoFilesOfOtherTypes() {
         String table = create("PARQUET", null, "integer", List.of("20240102"));

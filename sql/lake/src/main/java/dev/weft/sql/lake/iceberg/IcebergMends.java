@@ -22,13 +22,19 @@ import io.trino.plugin.iceberg.TypeConverter;
 import io.trino.plugin.iceberg.delete.DeleteFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.predicate.ValueSet;
+import io.trino.spi.type.BigintType;
 import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
@@ -47,6 +53,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Types;
 
@@ -65,7 +72,10 @@ public final class IcebergMends {
         if (domain.getValues().isAll() || domain.getValues().isNone()) {
             return condition;
         }
-        if (isFloating(type)) {
+        if (type.equals(TimestampType.TIMESTAMP_NANOS) || type.equals(TimestampWithTimeZoneType.TIMESTAMP_TZ_NANOS)) {
+            condition = rangeByRange(
+                    original, column, type, domain.getValues().getRanges().getOrderedRanges());
+        } else if (isFloating(type)) {
             List<?> zeros = type == REAL ? List.of(-0f, 0f) : List.of(-0d, 0d);
             Object zero = type == REAL ? (Object) 0L : (Object) 0d;
             condition = and(
@@ -76,6 +86,18 @@ public final class IcebergMends {
         }
         condition = and(notNull(column), condition);
         return domain.isNullAllowed() ? or(isNull(column), condition) : condition;
+    }
+
+    /** Iceberg takes the nanoseconds of an IN for microseconds when it compares partitions, but not those of an equality. */
+    private static Expression rangeByRange(MethodHandle original, String column, Type type, List<Range> ranges)
+            throws Throwable {
+        if (ranges.size() == 1) {
+            return (Expression) original.invoke(column, type, Domain.create(ValueSet.ofRanges(ranges), false));
+        }
+        int half = ranges.size() / 2;
+        return or(
+                rangeByRange(original, column, type, ranges.subList(0, half)),
+                rangeByRange(original, column, type, ranges.subList(half, ranges.size())));
     }
 
     /** Iceberg looks a partition's value up in the texts of an IN, and their set fails if that value is NULL. */
@@ -92,12 +114,69 @@ public final class IcebergMends {
     public static boolean selectsWholePartitions(
             MethodHandle original, Object field, ColumnTransform transform, Range range, MethodHandle equal)
             throws Throwable {
-        return (boolean) original.invoke(field, transform, range, equal)
-                && !(transform.temporal()
-                        && Stream.concat(range.getLowValue().stream(), range.getHighValue().stream())
-                                .map(bound -> TypeUtils.writeNativeValue(range.getType(), bound))
-                                .anyMatch(bound ->
-                                        (long) transform.valueTransform().apply(bound, 0) <= 0));
+        try {
+            List<Object> partitions = Stream.concat(range.getLowValue().stream(), range.getHighValue().stream())
+                    .map(bound ->
+                            transform.valueTransform().apply(TypeUtils.writeNativeValue(range.getType(), bound), 0))
+                    .toList();
+            return (boolean) original.invoke(field, transform, range, equal)
+                    && !(transform.temporal() && partitions.stream().anyMatch(partition -> (long) partition <= 0));
+        } catch (TrinoException _) {
+            // A bound is in no partition that can be stored.
+            return false;
+        }
+    }
+
+    /** A bound that is truncated to below the least number wraps round, and would rule every partition out. */
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
+    public static Object partitionsOfIntegers(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return wrapsRound(truncate, condition) ? null : original.invoke(truncate, name, condition);
+    }
+
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.project")
+    public static Object partitionsOfBigints(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return partitionsOfIntegers(original, truncate, name, condition);
+    }
+
+    private static boolean wrapsRound(Object truncate, BoundPredicate<?> condition) {
+        if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
+            return false;
+        }
+        int width = Integer.parseInt(truncate.toString().replaceAll("\\D", ""));
+        var bound = (Number) condition.asLiteralPredicate().literal().value();
+        long least = bound instanceof Integer ? Integer.MIN_VALUE : Long.MIN_VALUE;
+        return isBelowFirstPartition(
+                bound.longValue() - (condition.op() == Expression.Operation.LT ? 1 : 0), least, width);
+    }
+
+    @Mend("plugin/iceberg/PartitionTransforms.truncateInteger")
+    public static long partitionOfInteger(MethodHandle original, Block values, int position, int width)
+            throws Throwable {
+        checkHasPartition(IntegerType.INTEGER.getInt(values, position), Integer.MIN_VALUE, width);
+        return (long) original.invoke(values, position, width);
+    }
+
+    /** Such a number would be stored in a positive partition, where no filter for negative ones finds it. */
+    @Mend("plugin/iceberg/PartitionTransforms.truncateBigint")
+    public static long partitionOfBigint(MethodHandle original, Block values, int position, int width)
+            throws Throwable {
+        checkHasPartition(BigintType.BIGINT.getLong(values, position), Long.MIN_VALUE, width);
+        return (long) original.invoke(values, position, width);
+    }
+
+    private static void checkHasPartition(long value, long least, int width) {
+        if (isBelowFirstPartition(value, least, width)) {
+            throw new TrinoException(
+                    StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "%d is too low to be truncated to a multiple of %d; partition the table in another way"
+                            .formatted(value, width));
+        }
+    }
+
+    private static boolean isBelowFirstPartition(long value, long least, int width) {
+        return value < least + Math.floorMod(value, width);
     }
 
     /** Trino reads a JSON number as a decimal, which has no -0.0. So floating values are all written as texts. */

@@ -1,13 +1,15 @@
 package dev.weft.sql.lake.iceberg;
 
-import com.google.common.collect.Maps;
 import dev.weft.sql.spi.Mend;
+import io.trino.plugin.iceberg.IcebergParquetColumnIOConverter.FieldContext;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.type.RowType;
 import java.lang.invoke.MethodHandle;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,9 +24,12 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.StructType;
 
 /** Keeps the files of an Iceberg table from being read by a schema that they do not fit. The engine's agent finds this class by its name. */
 public final class SchemaMends {
@@ -32,7 +37,10 @@ public final class SchemaMends {
 
     private SchemaMends() {}
 
-    /** Trino keeps a column that has ever partitioned the table, but lets the row that holds such a field go. */
+    /**
+     * Trino keeps a column that has ever partitioned the table, but lets the row that holds such a field go. It also lets
+     * a row lose all the fields that a file has, which {@link #parquetField} must then refuse.
+     */
     @Mend("/org/apache/iceberg/TableMetadata.updateSchema")
     public static Object changeSchema(MethodHandle original, TableMetadata table, Schema next) throws Throwable {
         Optional<String> lost = lostSources(table.specs(), table.schema(), next).findFirst();
@@ -41,7 +49,73 @@ public final class SchemaMends {
                     StandardErrorCode.NOT_SUPPORTED,
                     "The field " + lost.get() + " must stay, because the table is or was partitioned by it");
         }
+        for (Schema earlier : table.schemas()) {
+            for (int row : TypeUtil.indexById(earlier.asStruct()).keySet()) {
+                if (hasLostAllFields(row, earlier, next) && !hasLostAllFields(row, earlier, table.schema())) {
+                    throw new TrinoException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "The row " + next.findColumnName(row)
+                                    + " must keep one of the fields that older files have; copy it to a new column instead");
+                }
+            }
+        }
         return original.invoke(table, next);
+    }
+
+    private static boolean hasLostAllFields(int row, Schema earlier, Schema later) {
+        return earlier.findType(row) instanceof StructType before
+                && later.findType(row) instanceof StructType after
+                && before.fields().stream().allMatch(field -> after.field(field.fieldId()) == null);
+    }
+
+    /** Parquet records in a row's fields whether the row is there. Trino reads NULL if it knows none of those in the file. */
+    @Mend("plugin/iceberg/IcebergParquetColumnIOConverter.constructField")
+    public static Object parquetField(MethodHandle original, FieldContext wanted, Object stored) throws Throwable {
+        var field = (Optional<?>) original.invoke(wanted, stored);
+        if (field.isEmpty() && stored != null && wanted.type() instanceof RowType) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "A Parquet file has only dropped fields of the row "
+                            + wanted.columnIdentity().getName()
+                            + ", which cannot be read; have the program that dropped them rewrite the table");
+        }
+        return field;
+    }
+
+    /**
+     * A replacement keeps the earlier partitionings, and a column's number if its name stays. Its metadata cannot be read
+     * if one of them does not apply to that column's new type.
+     */
+    @Mend("/org/apache/iceberg/TableMetadata.buildReplacement")
+    public static Object replace(
+            MethodHandle original,
+            TableMetadata table,
+            Schema next,
+            Object spec,
+            Object order,
+            String location,
+            Object properties)
+            throws Throwable {
+        for (PartitionSpec earlier : table.specs()) {
+            for (PartitionField field : earlier.fields()) {
+                String source = table.schema().findColumnName(field.sourceId());
+                if (source != null && !applies(field, next.findType(source))) {
+                    throw new TrinoException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "The column " + source
+                                    + " cannot have that type, because the table is or was partitioned by it; give it another name, or make a new table");
+                }
+            }
+        }
+        return original.invoke(table, next, spec, order, location, properties);
+    }
+
+    /** @param source is null if there is no such column, which does no harm */
+    private static boolean applies(PartitionField field, Type source) {
+        // The field's own transform may be tied to its former type.
+        return source == null
+                || source.isPrimitiveType()
+                        && Transforms.fromString(field.transform().toString()).canTransform(source);
     }
 
     /** A write that another has overtaken is applied to the newer table, which may be a replacement with other columns. */
@@ -151,6 +225,14 @@ public final class SchemaMends {
         if (schema.sameSchema(table.schema())) {
             return table;
         }
+        Map<Integer, PartitionSpec> specs = new HashMap<>();
+        for (PartitionSpec spec : table.specs().values()) {
+            try {
+                specs.put(spec.specId(), spec.toUnbound().bind(schema, true));
+            } catch (IllegalArgumentException | ValidationException _) {
+                // Its names or types are those of another schema, so this version has no file of it.
+            }
+        }
         return new BaseTable(((BaseTable) table).operations(), table.name()) {
             @Override
             public Schema schema() {
@@ -159,8 +241,7 @@ public final class SchemaMends {
 
             @Override
             public Map<Integer, PartitionSpec> specs() {
-                return Maps.transformValues(
-                        table.specs(), spec -> spec.toUnbound().bind(schema, true));
+                return specs;
             }
         };
     }

@@ -1,8 +1,11 @@
 package dev.weft.sql.trino.mend;
 
 import dev.weft.sql.spi.Mend;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.sql.tree.AnchorPattern;
 import io.trino.sql.tree.Corresponding;
+import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.DoubleLiteral;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinUsing;
@@ -13,10 +16,11 @@ import io.trino.sql.tree.RowDataType;
 import io.trino.sql.tree.WindowSpecification;
 import io.trino.sql.tree.With;
 import java.lang.invoke.MethodHandle;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
-/** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice. */
+/** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice, and the text that it stores for a view. */
 public final class SyntaxMends {
     private SyntaxMends() {}
 
@@ -50,5 +54,18 @@ public final class SyntaxMends {
                                 : name.getValue().toLowerCase(Locale.ENGLISH));
             default -> null;
         };
+    }
+
+    /** Trino checks a view with its parameters, but stores it with their question marks. */
+    @Mend("execution/CreateViewTask.execute")
+    public static Object createView(
+            MethodHandle original, Object task, CreateView view, Object query, List<?> parameters, Object warnings)
+            throws Throwable {
+        if (!parameters.isEmpty()) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "A view cannot have parameters; write their values into its query");
+        }
+        return original.invoke(task, view, query, parameters, warnings);
     }
 }

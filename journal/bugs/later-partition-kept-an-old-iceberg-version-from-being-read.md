@@ -1,0 +1,16 @@
+# The name of a later partition kept an old Iceberg version from being read
+
+- **Area:** files
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** a tester of the fixes, on cd4fe759
+- **Reproduction:** none
+- **Test:** `IcebergFiltersTest.anOldVersionIsReadAlthoughALaterPartitionHasTheNameOfItsColumn`
+
+**How it showed.** A column `d` was dropped, another was renamed to `d`, and the table was partitioned by that. `FOR VERSION AS OF` the first snapshot then failed with "Error processing metadata".
+
+**Cause.** Every partitioning of the table was applied to the old schema, also the later ones, and a partition cannot have the name of another column.
+
+**Fix.** [The view that an old version is read through](old-iceberg-version-was-filtered-by-new-columns.md) leaves out the partitionings that do not apply to its schema.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# A bound of the least number ruled out every truncated partition
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** fixed
+- **Found by:** a tester of the fixes, on cd4fe759
+- **Reproduction:** none
+- **Test:** `IcebergFiltersTest.theLeastNumberBoundsATruncatedPartition`
+
+**How it showed.** In an Iceberg table that was partitioned by `truncate(c, 10)`, `c >= -2147483648` found no row, and so it was with the least bigint. A stored bigint near the least was missed by `c < 0`.
+
+**Cause.** The multiple of 10 below such a number does not fit its type, and wrapped round to a great one.
+
+**Fix.** Such a bound skips no partition, and the rows are tested. Such a value is not written. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
+
+**Cost.** The few lowest bigints are refused in such a column, as the lowest integers were. One that an earlier release or another program has stored is still missed by ranges, and keeps `optimize` from running; `=` finds it, to delete it.

@@ -1,0 +1,16 @@
+# A prepared view was stored with its question mark
+
+- **Area:** sql
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** a tester of the fixes, on cd4fe759
+- **Reproduction:** none
+- **Test:** the script `tables/assignments.sql`
+
+**How it showed.** `CREATE OR REPLACE VIEW v AS SELECT ? x`, with a value for the parameter, was confirmed. Every read of the view then failed.
+
+**Cause.** Trino checks the query with its parameters, and stores its text without them.
+
+**Fix.** The statement is refused, and the old view stays. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+
+**Cost.** None.
