@@ -11,6 +11,6 @@
 
 **Cause.** A member is removed only while most members answer, so that a minority cannot make itself a majority. The command looked for obstacles only in the node's copy groups, and by then it had none.
 
-**Fix.** It also looks at the list of nodes, and names the way out. The tester's script failed before and holds now; the test, which looks for the new sentence, was not run without the fix.
+**Fix.** It also looks at the list of nodes, and names the way out. The test, which looks for the new sentence, was not run without the fix. The tester's script now gets that sentence, but still reports the bug, since it looks for the word "majority".
 
 **Cost.** None.
