@@ -290,6 +290,17 @@ final class IcebergFiltersTest {
     }
 
     @Test
+    void aRollbackBringsBackNoRowsOfOtherFields() {
+        String table = create("PARQUET", null, "row(a integer)", List.of("ROW(1)"));
+        String rollback = "ALTER TABLE %s EXECUTE rollback_to_snapshot(%s)".formatted(table, snapshot(table));
+        sql.execute("CREATE OR REPLACE TABLE %s AS SELECT 1 id, CAST(ROW(2) AS row(k integer)) c".formatted(table));
+
+        assertThatThrownBy(() -> sql.execute(rollback)).hasMessageContaining("Nothing was changed");
+
+        checkReads(table, "c.k = 2");
+    }
+
+    @Test
     void aRollbackBringsBackNoFilesOfOtherTypes() {
         String table = create("PARQUET", null, "integer", List.of("20240102"));
         String rollback = "ALTER TABLE %s EXECUTE rollback_to_snapshot(%s)".formatted(table, snapshot(table));

@@ -157,7 +157,8 @@ public final class SchemaMends {
             return;
         }
         Stream<String> retyped = TypeUtil.indexById(written.asStruct()).values().stream()
-                .filter(field -> now.findType(field.fieldId()) instanceof Type type && !canBecome(field.type(), type))
+                .filter(field -> now.findType(field.fieldId()) instanceof Type type
+                        && (!canBecome(field.type(), type) || hasLostAllFields(field.fieldId(), written, now)))
                 .map(field -> written.findColumnName(field.fieldId()));
         Stream<String> unfilled = now.columns().stream()
                 .filter(column -> column.isRequired()
