@@ -14,3 +14,5 @@
 **Fix.** Each added column takes a name that the source does not have. The script checks that such a model has the same held-out loss as one with other names.
 
 **Cost.** None.
+
+**Second look.** Models with columns called $hash, $digest, $copy, $COPY, $copy$ and $hash$ trained to the same bits whichever name was used. $copy also worked as the id, as the weight and in the holdout's condition.

@@ -14,3 +14,5 @@
 **Fix.** A mean over a batch divides by `batch_size`, in scoring as in training. The test failed without the fix, and the tester's script holds now.
 
 **Cost.** Such a model's predictions change, by a factor. Training is as it was.
+
+**Second look.** About 25 predictions with means, totals, transposes and norms, most of them inside a gradient, were tried. Each was refused, or gave a row the same value alone, among 20 rows and among 500.

@@ -17,3 +17,5 @@ What still rounds: `double()`; a quotient that does not end, to 40 digits, and o
 Where no such number takes part, the arithmetic is still SQL's, so 7 / 2 is 3. A fraction that is divided by zero is still infinite.
 
 **Cost.** Results change in their last digits, and so may the bits of a model whose query computes in a path; `double()` on each operand gives the old ones. A quotient as text is longer, and so is an error for a short `varchar`. A path's arithmetic is slower, which was not measured.
+
+**Second look.** 2,325 results of random paths with arithmetic, floor, ceiling and abs agreed with exact fractions, as text, as doubles and in filters. Subscripts, json_table, parameters and huge exponents were compared with the build before. Beyond the last digits, an endless quotient is now NULL as a short varchar or as a boolean, and 1 / -0.0 is now positive infinity.

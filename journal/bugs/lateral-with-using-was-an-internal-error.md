@@ -14,3 +14,5 @@
 **Fix.** It is refused with `NOT_SUPPORTED`, and the error says to write the condition with `ON`. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). `UNNEST` and `JSON_TABLE` with `USING` already had clear errors.
 
 **Cost.** None.
+
+**Second look.** Inner, left, full, aliased and nested forms were run. Each gave a clear error or the right rows.

@@ -16,3 +16,5 @@ Timestamps likewise lost what is finer than microseconds, or than milliseconds i
 By reading, the cousins were sound: a bigint is its own hash, a class is known by its exact text, and a decimal cannot be embedded. The elements of a vector are still hashed as they are read, as doubles.
 
 **Cost.** An older model keeps its hashes, its batches and so this fault, and must be created again. A scan reads each decimal twice, and prints one of over 15 digits. This was not measured.
+
+**Second look.** Five models with long decimals and fine timestamps were made by the previous release, and five by the build before. After the upgrade they and their clones trained on to the same fingerprints and holdout losses as before it, and an old batch listed the same ids. The hashes of new models were only read.

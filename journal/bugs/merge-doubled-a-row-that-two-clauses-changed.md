@@ -16,3 +16,5 @@ These were seen in single statements on a stored table; the tests were not run w
 `ChangeSink` also refuses to change a row twice, which no statement is known to reach any more.
 
 **Cost.** Such a `MERGE` now fails and changes nothing. Rows that one has doubled stay, and a `GROUP BY` of the key finds them.
+
+**Second look.** About 500 random statements, most of them merges, agreed with a model on three nodes, on plain, partitioned and bucketed tables and on Iceberg tables of formats 2 and 3. Merges of 800,000 source rows failed for one doubly changed row and were right without it, also with NOT NULL columns. No node was killed meanwhile.

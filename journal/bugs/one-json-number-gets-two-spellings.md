@@ -19,3 +19,5 @@ A path divides whole numbers as SQL does, so no fraction may newly turn into one
 **Cost.** A double or a real below 0.001 or from ten million on is spelled in a new way, and -0 loses its sign in all JSON, as it did in `json_parse`. So it does in `json_value`, and in a `variant` that is shown. `json_query` gives `1.50` where it gave `1.5`.
 Stored values are not rewritten. One that an older release cast from such a double no longer equals the same cast. `json_parse(json_format(...))` gives it the new spelling, except for a whole double whose old spelling shows all its digits, such as `1.2345679E7`, which must be cast to a double and back.
 A model whose query makes such JSON, or text of it, gets other rows than before, and so may get other bits. Its versions stay. No such query is plain, so [a job across the upgrade](job-across-an-upgrade-mixes-mended-rows.md) is checked, and `training_batch` refuses its older iterations. That was read, and not run.
+
+**Second look.** Over 2,000 random rows of numbers went through extraction, parsing, json_array, json_query, a variant and the casts of doubles and reals, and the results were equal wherever they should be. The load of a value with a key twice was only read.

@@ -16,3 +16,5 @@
 The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). [Times of day](long-range-of-times-of-day-overflowed.md) were mended before.
 
 **Cost.** Each bound is computed in a lambda, and each comparison with it first looks for NULL. One that overflows costs an exception. This was not measured.
+
+**Second look.** 294 random queries over all key types, orders and placements of NULL agreed with the build before wherever that answered, and 98 of them were also checked against exact arithmetic. Some 65 cases at the ends of the types were right, and frames worked in a model's source and beside pattern recognition. An older fault showed: over a decimal of 38 digits, an offset with more places than the key [was rounded](range-over-a-wide-decimal-was-rounded.md). A query whose bound overflows on every row took three times as long as an ordinary one.

@@ -70,3 +70,13 @@ FROM (VALUES TIME '00:00:00', TIME '23:59:59') x(t) ORDER BY t;
 > so_far | beyond
 > 1 | 0
 > 2 | 0
+
+-- An offset with more places than a key of 38 digits is not rounded.
+SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0.6 PRECEDING AND 1.5 FOLLOWING) AS around,
+    count(*) OVER (ORDER BY k RANGE BETWEEN 0.4 FOLLOWING AND UNBOUNDED FOLLOWING) AS above,
+    count(*) OVER (ORDER BY k DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1.0 PRECEDING) AS above_too
+FROM (SELECT CAST(n AS decimal(38, 0)) k FROM (VALUES 1, 2, 3) x(n)) ORDER BY k;
+> around | above | above_too
+> 2 | 2 | 2
+> 2 | 1 | 1
+> 1 | 0 | 0

@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.type.DecimalType.createDecimalType;
+import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
@@ -7,6 +9,9 @@ import io.airlift.slice.Slices;
 import io.trino.metadata.Metadata;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
+import io.trino.spi.type.Int128;
 import io.trino.spi.type.TimeType;
 import io.trino.spi.type.TimeWithTimeZoneType;
 import io.trino.spi.type.TimestampType;
@@ -22,6 +27,7 @@ import io.trino.sql.ir.Row;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.planner.plan.FrameBoundType;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SimplePlanRewriter;
@@ -94,8 +100,12 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
             if (frame.getType() != WindowFrameType.RANGE) {
                 return frame;
             }
-            Edge start = mended(new Edge(frame.getSortKeyCoercedForFrameStartComparison(), frame.getStartValue()));
-            Edge end = mended(new Edge(frame.getSortKeyCoercedForFrameEndComparison(), frame.getEndValue()));
+            Edge start = mended(
+                    new Edge(frame.getSortKeyCoercedForFrameStartComparison(), frame.getStartValue()),
+                    frame.getStartType() == FrameBoundType.PRECEDING);
+            Edge end = mended(
+                    new Edge(frame.getSortKeyCoercedForFrameEndComparison(), frame.getEndValue()),
+                    frame.getEndType() == FrameBoundType.FOLLOWING);
             return new Frame(
                     frame.getType(),
                     frame.getStartType(),
@@ -106,7 +116,8 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                     end.key());
         }
 
-        private Edge mended(Edge edge) {
+        /** @param widens whether a longer offset takes more rows */
+        private Edge mended(Edge edge, boolean widens) {
             if (edge.bound().isEmpty()) {
                 return edge;
             }
@@ -116,17 +127,10 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                 Call shift = definitionOf(bound, source);
                 Expression offset = atMostADay(shift.arguments().getLast());
                 Expression moment = asTimestamp(key);
-                OperatorType operator = OperatorNameUtil.unmangleOperator(
-                        shift.function().name().functionName());
-                return edge(
-                        moment,
-                        IrExpressions.call(
-                                metadata.resolveOperator(operator, List.of(moment.type(), offset.type())),
-                                moment,
-                                offset));
+                return edge(moment, apply(operatorOf(shift), moment, offset));
             }
             if (!Equality.hasNaN(key.type())) {
-                source = withNullBeyondItsType(bound, source);
+                source = withNullBeyondItsType(bound, widens, source);
                 return edge;
             }
             Symbol reached = column(orOppositeOf(key, bound.toSymbolReference()));
@@ -159,16 +163,16 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
         }
 
         /** The bound is replaced where it is defined, which keeps the plan's shape. Functions that share a frame share its bounds. */
-        private PlanNode withNullBeyondItsType(Symbol bound, PlanNode node) {
+        private PlanNode withNullBeyondItsType(Symbol bound, boolean widens, PlanNode node) {
             if (!(node instanceof ProjectNode projection
                     && projection.getAssignments().get(bound) instanceof Call shift)) {
-                return node.replaceChildren(
-                        List.of(withNullBeyondItsType(bound, node.getSources().getFirst())));
+                return node.replaceChildren(List.of(
+                        withNullBeyondItsType(bound, widens, node.getSources().getFirst())));
             }
             if (shift.function().name().functionName().equals(FrameBounds.NULL_IF_BEYOND)) {
                 return node;
             }
-            Lambda computation = new Lambda(List.of(), shift);
+            Lambda computation = new Lambda(List.of(), withoutRounding(shift, widens));
             Expression guarded = IrExpressions.call(
                     metadata.resolveBuiltinFunction(FrameBounds.NULL_IF_BEYOND, fromTypes(computation.type())),
                     computation);
@@ -177,6 +181,47 @@ public record RangeFrames(Metadata metadata) implements PlanOptimizer {
                     .getAssignments()
                     .forEach((column, value) -> columns.put(column, column.equals(bound) ? guarded : value));
             return new ProjectNode(projection.getId(), projection.getSource(), columns.build());
+        }
+
+        /**
+         * A sum that would have over 38 digits is rounded to the nearest, which can move an edge past a key. So the offset
+         * is first brought to the places of the keys, in the direction in which it passes none.
+         */
+        private Expression withoutRounding(Call shift, boolean widens) {
+            Expression key = shift.arguments().getFirst();
+            Expression offset = shift.arguments().getLast();
+            if (!(key.type() instanceof DecimalType keys
+                    && offset.type() instanceof DecimalType fine
+                    && shift.type() instanceof DecimalType sum
+                    && fine.getScale() > Math.max(keys.getScale(), sum.getScale()))) {
+                return shift;
+            }
+            int places = keys.getScale();
+            DecimalType coarse = createDecimalType(fine.getPrecision() - fine.getScale() + places + 1, places);
+            Expression cut = IrExpressions.call(
+                    metadata.resolveBuiltinFunction("truncate", fromTypes(fine, INTEGER)),
+                    offset,
+                    new Constant(INTEGER, (long) places));
+            Expression reach = new Cast(cut, coarse);
+            if (!widens) {
+                Expression unit = new Constant(
+                        createDecimalType(Math.max(places, 1), places),
+                        places > Decimals.MAX_SHORT_PRECISION ? Int128.valueOf(1) : (Object) 1L);
+                reach = IrExpressions.ifExpression(
+                        IrExpressions.comparison(metadata, ComparisonOperator.EQUAL, cut, offset),
+                        reach,
+                        new Cast(apply(OperatorType.ADD, reach, unit), coarse));
+            }
+            return new Cast(apply(operatorOf(shift), key, reach), sum);
+        }
+
+        private static OperatorType operatorOf(Call shift) {
+            return OperatorNameUtil.unmangleOperator(shift.function().name().functionName());
+        }
+
+        private Expression apply(OperatorType operator, Expression left, Expression right) {
+            return IrExpressions.call(
+                    metadata.resolveOperator(operator, List.of(left.type(), right.type())), left, right);
         }
 
         /** The time on the statement's day. Times with zones are in the order of their times in UTC. */
