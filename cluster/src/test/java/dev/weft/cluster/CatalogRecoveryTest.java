@@ -16,6 +16,8 @@ import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -295,14 +297,21 @@ final class CatalogRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"confirmed", "confirmed|log_(?!0-).*"})
-    void aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog(String lost) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog(boolean segmentsAreLostToo) throws IOException {
         leaveOneEmptyOneCatchingUpAndOneCut();
-        for (Path file : CatalogFiles.of(cluster, 2).named(lost)) {
-            Files.delete(file);
+        CatalogFiles files = CatalogFiles.of(cluster, 2);
+        Files.delete(files.root().resolve("confirmed"));
+        // Each election begins a segment, so only their contents tell which to lose.
+        while (segmentsAreLostToo && files.logHolds("FURTHER ON")) {
+            Files.delete(Collections.max(files.named("log_.*"), Comparator.comparingLong(CatalogRecoveryTest::startOf)));
         }
         recoverOnceAllAnswer();
         assertThat(cluster.get(0, "key")).as("the change that was sent").contains("further on");
+    }
+
+    private static long startOf(Path segment) {
+        return Long.parseLong(segment.getFileName().toString().replaceAll("^\\D+|-.*", ""));
     }
 
     private void leaveOneEmptyOneCatchingUpAndOneCut() throws IOException {
