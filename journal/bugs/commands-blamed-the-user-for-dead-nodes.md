@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the check of the promises (seed 770535), on a84f818c
 - **Reproduction:** none
-- **Test:** `StoreErrorsTest.aCommandDoesNotBlameTheUserForThem`
+- **Test:** `StoreErrorsTest.aCommandDoesNotBlameTheUserForThem`, `LostDisksTest.aRestorePastALostVersionNamesTheGapInTheHistory`
 
 **How it showed.** With too few machines in reach, `INSERT` failed with `CANNOT_STORE_FILES`, and `CREATE MODEL` with the same text as a `GENERIC_USER_ERROR`. A client that goes by the code gave up for good.
 
@@ -14,3 +14,6 @@
 **Fix.** They are named under both, and only if the statement has begun no commit, since the names say that nothing was changed. The test failed without the fix, and the tester's script holds now.
 
 **Cost.** None.
+
+**Second look.** On real processes, a clone, a restore of a version and a publication still blamed the user when the version's files were out of reach or lost, since their errors did not carry the store's.
+They now give `FILE_UNAVAILABLE` and `FILE_LOST`, and that tester's script holds. The suite checks the second of these.

@@ -304,7 +304,8 @@ final class CatalogRecoveryTest {
         Files.delete(files.root().resolve("confirmed"));
         // Each election begins a segment, so only their contents tell which to lose.
         while (segmentsAreLostToo && files.logHolds("FURTHER ON")) {
-            Files.delete(Collections.max(files.named("log_.*"), Comparator.comparingLong(CatalogRecoveryTest::startOf)));
+            Files.delete(
+                    Collections.max(files.named("log_.*"), Comparator.comparingLong(CatalogRecoveryTest::startOf)));
         }
         recoverOnceAllAnswer();
         assertThat(cluster.get(0, "key")).as("the change that was sent").contains("further on");

@@ -38,8 +38,10 @@ public final class DamageProbe {
             return Optional.empty();
         } catch (UnreadableFileException e) {
             if (!e.lost()) {
-                throw new ClusterException("Version %d cannot be read until one of %s is back: they hold %s"
-                        .formatted(version.number(), String.join(", ", e.machines()), part));
+                throw new ClusterException(
+                        "Version %d cannot be read until one of %s is back: they hold %s"
+                                .formatted(version.number(), String.join(", ", e.machines()), part),
+                        e);
             }
             return Optional.of(
                     "Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));

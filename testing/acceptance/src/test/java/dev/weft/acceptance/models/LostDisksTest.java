@@ -198,11 +198,13 @@ final class LostDisksTest {
                         "weft status counts the lost manifest",
                         () -> pair.weft("status").out().contains("Lost files: "));
                 assertThat(pair.weft("status").exitCode()).isEqualTo(1);
-                assertThatThrownBy(() -> client.rows("SELECT * FROM gone"))
-                        .cause()
-                        .isInstanceOfSatisfying(
-                                SQLException.class,
-                                e -> assertThat(e.getErrorCode()).isEqualTo(FILE_LOST));
+                for (String ofLostFiles : List.of("SELECT * FROM gone", "CREATE MODEL twin CLONE m")) {
+                    assertThatThrownBy(() -> client.execute(ofLostFiles))
+                            .cause()
+                            .isInstanceOfSatisfying(
+                                    SQLException.class,
+                                    e -> assertThat(e.getErrorCode()).isEqualTo(FILE_LOST));
+                }
                 client.execute("DROP TABLE gone");
                 client.execute("ALTER MODEL m RESTORE VERSION 5");
                 assertThatThrownBy(() -> client.rows("SELECT count(*) FROM m.history"))

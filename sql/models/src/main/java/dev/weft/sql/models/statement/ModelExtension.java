@@ -19,6 +19,7 @@ import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.TrainingService;
+import dev.weft.training.model.ModelException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,9 @@ public final class ModelExtension implements Extension {
             } catch (CatalogUnavailable e) {
                 throw WeftError.ofCommand(e);
             } catch (RuntimeException e) {
+                if (e instanceof ModelException refusal && refusal.reason() == ModelException.Reason.LOST) {
+                    throw WeftError.FILE_LOST.withoutRestart(e.getMessage(), e);
+                }
                 throw UserErrors.forClient(e);
             }
         }
