@@ -14,3 +14,5 @@
 **Fix.** A whole number is looked up in both widths. Bloom filters of `real` and `double` columns are not used. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults), and is in the reader that both kinds of catalog use; only Iceberg was run. Those of ORC are never read.
 
 **Cost.** A bloom filter of whole numbers lets about twice as many row groups pass in vain, and one of floating numbers skips none.
+
+**Second look.** A tester ran 449 filters on folders of Parquet that DuckDB and Arrow had written, with narrow and unsigned integers, -0.0 and NaN, and each gave the rows of an unfiltered read. The setting that would turn on ORC's bloom filters is refused. Nothing broke.

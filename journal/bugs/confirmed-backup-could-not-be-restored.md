@@ -14,3 +14,5 @@
 **Fix.** Batches are counted in the bytes that are sent. A transaction that stages a single record may take 256 KB more than any other. Both also hold for backups that exist already.
 
 **Cost.** An entry of the catalog's log can now take 1.25 MB, where a message between gateways carries 2 MB.
+
+**Second look.** On real processes, a backup of 60 tables with comments full of emoji was restored, and so was one with the longest comment that is accepted.

@@ -14,3 +14,5 @@
 **Fix.** An Avro file is not cut into parts. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** One thread reads each Avro file. A deletion that an earlier release recorded in a later part of a file has the wrong position for good: it takes a row of the first part, and the row that was meant comes back. Check such a table against a snapshot from before.
+
+**Second look.** A tester read the fix, and ran random deletions and updates on small Avro tables, which held. No large file was run.

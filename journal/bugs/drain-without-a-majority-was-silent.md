@@ -14,3 +14,5 @@
 **Fix.** It also looks at the list of nodes, and names the way out. The test, which looks for the new sentence, was not run without the fix. The tester's script now gets that sentence, but still reports the bug, since it looks for the word "majority".
 
 **Cost.** None.
+
+**Second look.** With two of four real nodes killed, `weft drain` said that it waits for most of the nodes to answer; `weft status` says only that a repair waits for one of them. The script that first showed the bug still reports it, but only because it looks for the word "majority". By reading, the test does not depend on the machine's speed.

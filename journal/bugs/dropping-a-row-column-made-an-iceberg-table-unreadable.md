@@ -14,3 +14,5 @@
 **Fix.** Every change of a schema is refused if it takes away a field of a present or earlier partitioning. That covers an enclosing field and a new type of the row too. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Such a column goes only with `CREATE OR REPLACE TABLE`. A table that is already in this state is not repaired.
+
+**Second look.** A tester ran random changes of columns and partitionings, in which such drops were refused and the tables stayed readable. CREATE OR REPLACE with another type for a partition column still broke a table for good, which has its own entry.

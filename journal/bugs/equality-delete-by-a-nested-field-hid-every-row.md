@@ -14,3 +14,5 @@
 **Fix.** A file with such a delete is refused, with an error that says what to do. In a table with equality deletes, `DELETE` reads the rows that it takes. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder, and deletes in Avro.
 
 **Cost.** Such a table cannot be read until its writer has compacted it. A `DELETE` of whole partitions is slower beside equality deletes, and leaves the files until `optimize`.
+
+**Second look.** A tester ran 31 random histories with equality deletes from Iceberg's own library: the 8 with nested keys were refused, and the other 23 had the right rows and counts. A DROP COLUMN of such a key is confirmed, and reads are then refused until the other program compacts the table.

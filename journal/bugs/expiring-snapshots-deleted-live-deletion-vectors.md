@@ -14,3 +14,5 @@
 **Fix.** `expire_snapshots` deletes no file of vectors. They are known by the ending `.puffin`, which Trino and Iceberg's own writers give them. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Those that are no longer used stay until `remove_orphan_files` is run.
+
+**Second look.** A tester ran random deletions, rollbacks and replacements on tables of formats 2 and 3, with expiries and removals of orphans between them. Every table kept its rows.

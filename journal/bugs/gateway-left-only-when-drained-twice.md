@@ -14,3 +14,5 @@
 **Fix.** The store removes a drained gateway as it does a worker, provided that it is down. The second way is gone. The test failed without the fix, and the tester's script holds now.
 
 **Cost.** A draining gateway that was started again leaves by itself the next time that it is down, unless the drain is cancelled.
+
+**Second look.** On real processes, one `DRAIN NODE` removed a dead gateway, and its successor joined. A draining gateway that came back stayed while it ran, and left at its next pause of some seconds. Resumed, it read rightly but was not ready, a write through it had not ended after 30 s, and it joined again at its next start.

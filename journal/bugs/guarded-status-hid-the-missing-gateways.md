@@ -14,3 +14,5 @@
 **Fix.** Now it is; every user may read it anyway. The test failed without the fix, and the tester's script holds now.
 
 **Cost.** None.
+
+**Second look.** With two of three real gateways killed, `weft status` named both. The unconfirmed password could still read no user's table and drain no node.

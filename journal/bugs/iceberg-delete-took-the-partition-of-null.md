@@ -14,3 +14,5 @@
 **Fix.** The condition that Iceberg is given rules NULL and NaN out, and names both zeros. A range of times with a bound in or before the first partition of 1970 is tested row by row. Both are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** A `DELETE` of such an early range reads its rows and writes delete files, and `optimize` refuses that range. Rows that were deleted wrongly are still in the snapshot before, until it expires.
+
+**Second look.** A tester ran random filters, deletions and updates on about 70 tables of Parquet, ORC and Avro, with partitions of NULL, NaN, both zeros and times before 1970, and none took a wrong row. Beside that, a bound of the least integer ruled out every truncated partition, which has its own entry.

@@ -14,3 +14,5 @@
 **Fix.** That set answers that it does not hold NULL, which is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). A test for NULL in front of the list would not do, since a `DELETE` evaluates both sides of each `AND`. It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** None.
+
+**Second look.** A tester ran random lists and joins on partitioned tables with NULLs, and the fix held. A list on a partition column of nanoseconds failed for another reason, which has its own entry.

@@ -14,3 +14,5 @@
 **Fix.** Floating values travel as texts, and are parsed. The writer tells partitions apart by their bits. A change looks for conflicts in [all that it has read](two-merges-inserted-one-key-into-two-partitions.md). These are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** Rows that were stored as 0.0 stay so.
+
+**Second look.** A tester ran random writes, merges and compactions of tables whose floating partition columns could hold infinities, NaN and both zeros, and widened a partition of reals to doubles. All values were kept.

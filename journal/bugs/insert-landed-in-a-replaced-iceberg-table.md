@@ -14,3 +14,5 @@
 **Fix.** Both fail unless the files fit: each column has the same type or a wider one, no column has become `NOT NULL`, and the fields of their partitioning are there. A write that fits counts as the later of the two. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Such a write must be sent again. An old snapshot that does not fit can still be copied, with `FOR VERSION AS OF`.
+
+**Second look.** A tester ran eleven overlaps of an INSERT, UPDATE or DELETE with a replacement or a change of columns, partitioning or format version, and each was either whole or absent. A rollback across a replacement whose row column has none of the old fields was still confirmed; run again after a further fix, it is refused.

@@ -17,3 +17,5 @@ A node stopped its saver under the lock that it needs to start or close an attem
 When that seed was run again, `system.jobs` answered on the slow leader throughout, but no job ended during the fault, so that run does not test the fix. A job that needs the slow disk [still waits for it](one-slow-disk-holds-up-every-commit.md). The interrupts by which Trino ends a query were not examined.
 
 **Cost.** None.
+
+**Second look.** One of two jobs was stopped while each sync of a real worker took 8 s. It stopped, `system.jobs` always answered within 0.2 s, and both models then trained on to the same fingerprint. By reading, the two tests do not depend on the machine's speed.

@@ -14,3 +14,5 @@
 **Fix.** [The view that an old version is read through](old-iceberg-version-was-filtered-by-new-columns.md) leaves out the partitionings that do not apply to its schema.
 
 **Cost.** None.
+
+**Second look.** A tester ran the first reproduction again, and read every version of tables that had been replaced twice. It held.

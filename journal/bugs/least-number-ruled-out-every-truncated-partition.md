@@ -14,3 +14,5 @@
 **Fix.** Such a bound skips no partition, and the rows are tested. Such a value is not written. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** The few lowest bigints are refused in such a column, as the lowest integers were. One that an earlier release or another program has stored is still missed by ranges, and keeps `optimize` from running; `=` finds it, to delete it.
+
+**Second look.** A tester ran the first reproduction again, for integers and bigints in Parquet and Avro. It held.

@@ -18,3 +18,5 @@ The checks that keep a dropped user's objects from a new user of that name go by
 The three tests failed without the fix. The tester's script, which covers the view and the model on real processes, holds now.
 
 **Cost.** None.
+
+**Second look.** On a real cluster, the user `alice` could read, train and grant what `Alice` had made. Nobody gained a right through the logins `Public`, `Administrators` or that of a role, through capitals in a header or a sign-in, or by taking a dropped user's name. By reading, a user `alice` who exists already gains at the upgrade what `Alice` had made.

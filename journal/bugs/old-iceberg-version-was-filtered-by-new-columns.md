@@ -14,3 +14,5 @@
 **Fix.** Both are given a view of the table that has the schema of the version that is read. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** The schema is parsed once more for each scan and estimate.
+
+**Second look.** A tester ran random filters on old versions after renames, drops and widenings, and none gave wrong rows. An old version could still not be read if a later partitioning did not fit its names or types, which has its own entry.

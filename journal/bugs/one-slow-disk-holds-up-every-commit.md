@@ -23,3 +23,5 @@ Its heartbeats need no disk, so nobody calls an election, and `LeaderHandover` g
 A disk would have to be judged against the others that have as much to write, with a bound on how many are left out, and that needs runs on real disks to tune it.
 
 **Cost.** None.
+
+**Second look.** With syncs of 8 s on one of two real nodes, a job committed nothing for the half minute that they lasted, and went on without loss afterwards. By reading, the test runs on a simulated clock, and cannot fail by chance.

@@ -14,3 +14,5 @@
 **Fix.** The reader of instants follows the writer, so files that exist are read rightly too. A time that would come back as another is refused. Files of other writers were not tried. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** ORC refuses the last second of 1969, and a `timestamp(9)` before 1970 whose fraction is below a microsecond. Those that were stored earlier stay wrong.
+
+**Second look.** A tester read the fix, and ran random writes and filters of ORC tables with times before 1970. Each time came back as written or was refused. Files of other writers were not tried.

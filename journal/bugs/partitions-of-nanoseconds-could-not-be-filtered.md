@@ -14,3 +14,5 @@
 **Fix.** The values are compared one by one. A range whose bound has no partition is tested row by row. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** A long list of such times takes longer to test against each file.
+
+**Second look.** A tester ran the first reproduction again, with lists and far dates, in 2024 and in 1970. It held.

@@ -14,3 +14,5 @@
 **Fix.** The statement is refused, and the old view stays. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
 
 **Cost.** None.
+
+**Second look.** A tester read the fix, and ran the first reproduction again. The statement is refused and the old view stays.

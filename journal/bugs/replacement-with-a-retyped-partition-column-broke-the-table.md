@@ -14,3 +14,5 @@
 **Fix.** Such a replacement is refused before it writes anything. An old version is read without the partitionings that do not apply to it. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder.
 
 **Cost.** Such a column needs another name, or a new table. A table that is already in this state is not repaired.
+
+**Second look.** A tester ran the first reproduction again, and replacements that drop a partition column, bring it back or take a partition's name. Each was refused or left a table that could be read.

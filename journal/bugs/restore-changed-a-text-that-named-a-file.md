@@ -15,3 +15,5 @@
 A comment or a quoted column name that consists of nothing but a file's name is still taken for a reference to it.
 
 **Cost.** None.
+
+**Second look.** A real backup with tables' histories, embeddings, held-out rows, tags, clones, a restored version, a schedule and grants gave the same 33 answers after its restore, and no record kept an old file's name. Two versions whose files were then deleted were computed again, and five models trained on to the same fingerprints as in the first cluster.

@@ -14,3 +14,5 @@
 **Fix.** Such a row does not fit. The same check guards an overtaken write, which was not run with rows.
 
 **Cost.** Such a snapshot can only be copied, with `FOR VERSION AS OF`.
+
+**Second look.** A tester read the fix, and ran the first reproduction again. The rollback is refused, and one to a row with the same field still works.

@@ -14,3 +14,5 @@
 **Fix.** A change is refused if it leaves a row none of the fields that it had in some earlier schema. Where another program has made that change, reading the row from such a file fails. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** The change is refused also if no such file is left, or the files are not Parquet. A new column can take the row's place.
+
+**Second look.** A tester ran the first reproduction again, and reads of newly added nested fields, which the refusal does not catch by mistake. A rollback could still bring back such files; run again after a further fix, it is refused.

@@ -16,3 +16,5 @@ The drain still waits for other older writes, among them the version that a job 
 With real processes, the drain of a dead gateway beside a job then took 36 s.
 
 **Cost.** A lease's record gains a field.
+
+**Second look.** A killed gateway was drained in 9 s beside a running job with held-out rows, and after 159,217 iterations the job had the fingerprint of an undisturbed one. By reading, only spools are written under a scratch lease.

@@ -22,3 +22,5 @@ Two cases cannot be told from [an old copy of the disk](old-disks-under-most-gat
 
 **Cost.** A new small file, and two more synced writes at a start without a mark. A sound log that has no mark counts as cut too, as each does at its first start after an upgrade. If `weft recover` is needed before that gateway has caught up, it may go on from the part that was sent, which keeps more changes but [may name deleted files](recovery-from-an-old-disk-names-deleted-files.md).
 The only gateway needs `weft.catalog.accept-damage` if it has no mark and had stopped just between two segments.
+
+**Second look.** Real gateways were upgraded from the previous release with images in their catalogs: three with two torn logs, two of three with `weft recover`, and a single one that had been stopped, killed, or killed again in the middle of mending. No row was lost, and the single one refused only a torn or missing last segment. The new test's case with lost segments failed in 7 of 19 runs, because an early election changed which segments it deleted; choosing them by content instead passed 30 of 30, and failed 6 of 6 without the fix.

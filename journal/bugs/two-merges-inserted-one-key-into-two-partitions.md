@@ -14,3 +14,5 @@
 **Fix.** Only the statement's condition on the table narrows that search. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Of two overlapping changes to different partitions, the later now fails, unless its `WHERE` or `ON` compares the table's columns with constants that rule the other's rows out.
+
+**Second look.** A tester ran overlapping merges of one key, also into an empty table, and the later one failed. Overlapping updates of two partitions were both confirmed, and changes to one partition conflicted.

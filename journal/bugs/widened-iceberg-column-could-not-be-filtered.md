@@ -14,3 +14,5 @@
 **Fix.** Both widen the bounds first. One is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs), and the other in [the mended faults](../../docs/trino.md#mended-faults). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** None that was measured.
+
+**Second look.** A tester ran random filters after widening integers, reals and decimals, also in nested fields and old versions, and a widening during an INSERT and an UPDATE. It held.

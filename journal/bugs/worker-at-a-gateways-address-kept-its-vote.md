@@ -15,3 +15,5 @@ An empty worker at a dead gateway's address did the same. All three cases of the
 **Fix.** If no vote is vacant in that way, a new gateway gets one at whose address no gateway is a member, and none answers. That also mends a cluster that is in this state already. The voters change by joint consensus, as before.
 
 **Cost.** A gateway that has been given its vote, and falls silent before it has ever joined, can lose the vote to another that asks for one.
+
+**Second look.** On real processes, an empty worker took a drained gateway's address, a new gateway then got the vote, and the cluster went on after another gateway was killed. A fourth gateway, for which no vote was vacant, did not get in. The test passed 12 times of 12 on busy cores.
