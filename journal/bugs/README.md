@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 446, 420 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 448, 422 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -280,6 +280,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
 | LOSS | [Dropping a ROW column made an Iceberg table unreadable](dropping-a-row-column-made-an-iceberg-table-unreadable.md) |  | fixed |
 | LOSS | [CREATE OR REPLACE moved into another program's folder, and DROP TABLE then deleted that program's files](dropping-a-table-deleted-foreign-files.md) | E25 | fixed |
+| LOSS | [Dropping the key of equality deletes made an Iceberg table unreadable](dropping-the-key-of-equality-deletes-broke-the-table.md) |  | fixed |
 | LOSS | [An equality delete by a nested field hid every row](equality-delete-by-a-nested-field-hid-every-row.md) |  | fixed |
 | LOSS | [Through a catalog service, expire_snapshots deleted files outside the table's folder](expired-snapshots-took-other-tables-files.md) |  | fixed |
 | LOSS | [Expiring snapshots deleted deletion vectors that were in use](expiring-snapshots-deleted-live-deletion-vectors.md) |  | fixed |
@@ -347,6 +348,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
 | PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
+| PROMISE | [Replacing an Iceberg table of format 3 was reported as in doubt](replacing-an-iceberg-table-of-format-3-was-in-doubt.md) |  | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |

@@ -382,6 +382,30 @@ final class IcebergFiltersTest {
         assertThat(matching(table, "true")).isEmpty();
     }
 
+    @Test
+    void theKeyOfAnEqualityDeleteStaysUntilItIsApplied() {
+        String table = create("PARQUET", null, "integer", List.of("1", "2"));
+        deleteByKey(table, "c", "1");
+        String drop = "ALTER TABLE %s DROP COLUMN ".formatted(table);
+        sql.execute(drop + "changed");
+
+        assertThatThrownBy(() -> sql.execute(drop + "c")).hasMessageContaining("optimize the table first");
+
+        sql.execute("ALTER TABLE %s EXECUTE optimize".formatted(table));
+        sql.execute(drop + "c");
+        assertThat(matching(table, "true")).containsExactly(1);
+    }
+
+    @Test
+    void aReplacementInAnEarlierFormatIsRefusedPlainly() {
+        sql.execute("CREATE TABLE newest (a integer) WITH (format_version = 3)");
+
+        assertThatThrownBy(() -> sql.execute("CREATE OR REPLACE TABLE newest (b integer)"))
+                .hasMessageContaining("give it format_version = 3");
+
+        sql.execute("CREATE OR REPLACE TABLE newest (b integer) WITH (format_version = 3)");
+    }
+
     private static void deleteByKey(String table, String key, String value) {
         Path libraries = Distribution.launcher().getParent().resolveSibling("lib");
         Command.run(

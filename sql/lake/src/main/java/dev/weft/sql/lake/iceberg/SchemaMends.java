@@ -8,14 +8,21 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.type.RowType;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -24,12 +31,15 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.StructType;
+import org.apache.iceberg.util.PropertyUtil;
 
 /** Keeps the files of an Iceberg table from being read by a schema that they do not fit. The engine's agent finds this class by its name. */
 public final class SchemaMends {
@@ -60,6 +70,34 @@ public final class SchemaMends {
             }
         }
         return original.invoke(table, next);
+    }
+
+    /** Trino lets a column go by whose values another program has deleted rows, and those files cannot be read without it. */
+    @Mend("/org/apache/iceberg/SchemaUpdate.commit")
+    public static void commitSchema(MethodHandle original, Object change) throws Throwable {
+        Field operations = change.getClass().getDeclaredField("ops");
+        operations.setAccessible(true);
+        var table = (TableOperations) operations.get(change);
+        TableMetadata now = table.current();
+        Set<Integer> dropped =
+                new HashSet<>(TypeUtil.indexById(now.schema().asStruct()).keySet());
+        dropped.removeAll(
+                TypeUtil.indexById(((UpdateSchema) change).apply().asStruct()).keySet());
+        if (!dropped.isEmpty() && now.currentSnapshot() != null) {
+            for (ManifestFile manifest : now.currentSnapshot().deleteManifests(table.io())) {
+                try (var deletions = ManifestFiles.readDeleteManifest(manifest, table.io(), now.specsById())) {
+                    for (DeleteFile deletion : deletions) {
+                        if (deletion.equalityFieldIds() != null
+                                && !Collections.disjoint(dropped, deletion.equalityFieldIds())) {
+                            throw new TrinoException(
+                                    StandardErrorCode.NOT_SUPPORTED,
+                                    "Rows have been deleted by the values of that column; optimize the table first");
+                        }
+                    }
+                }
+            }
+        }
+        original.invoke(change);
     }
 
     private static boolean hasLostAllFields(int row, Schema earlier, Schema later) {
@@ -94,8 +132,9 @@ public final class SchemaMends {
             Object spec,
             Object order,
             String location,
-            Object properties)
+            Map<String, String> properties)
             throws Throwable {
+        checkKeepsFormat(table, properties);
         for (PartitionSpec earlier : table.specs()) {
             for (PartitionField field : earlier.fields()) {
                 String source = table.schema().findColumnName(field.sourceId());
@@ -108,6 +147,25 @@ public final class SchemaMends {
             }
         }
         return original.invoke(table, next, spec, order, location, properties);
+    }
+
+    /** Except with a REST catalog, a replacement takes this step first. */
+    @Mend("/org/apache/iceberg/TableMetadata.replaceProperties")
+    public static Object replaceProperties(MethodHandle original, TableMetadata table, Map<String, String> properties)
+            throws Throwable {
+        checkKeepsFormat(table, properties);
+        return original.invoke(table, properties);
+    }
+
+    /** Iceberg's own refusal would be taken for a failure in the midst of a commit. */
+    private static void checkKeepsFormat(TableMetadata table, Map<String, String> properties) {
+        int format = table.formatVersion();
+        if (properties != null
+                && PropertyUtil.propertyAsInt(properties, TableProperties.FORMAT_VERSION, format) < format) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "A table cannot go back to an earlier format; give it format_version = " + format);
+        }
     }
 
     /** @param source is null if there is no such column, which does no harm */
