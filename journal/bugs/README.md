@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 448, 422 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 449, 423 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -113,6 +113,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
 | WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
+| WRONG | [A listing that named one table was empty, without an error, if the catalog was out of reach](listing-of-one-table-was-empty-in-an-outage.md) |  | fixed |
 | WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
 | WRONG | [A MERGE doubled a row that two source rows reached through different clauses](merge-doubled-a-row-that-two-clauses-changed.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |

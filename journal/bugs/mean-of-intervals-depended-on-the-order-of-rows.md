@@ -14,3 +14,5 @@
 **Fix.** The mean of intervals of days has an exact sum, which is rounded once. Below that size it is what it was. Intervals of months are left as they are: their sum would have to pass 750 million million years.
 
 **Cost.** An older model with such a sum may get other bits.
+
+**Second look.** Ran the finder's script, whose six trainings now give one fingerprint. On 500 short intervals, with negative ones and NULLs, the exact mean equalled Trino's own under ROLLUP, DISTINCT, FILTER, three window frames and no rows. The new test's first mean is 0 by Trino's function and 1 by the exact one.

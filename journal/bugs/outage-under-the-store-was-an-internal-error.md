@@ -15,3 +15,5 @@ and a reader may have to look them up. The catalog's failure passed through the 
 **Fix.** It is named in the same place, whatever its path, and likewise only if the statement has begun no commit. An outage during a commit never gets that name. The test failed without the fix; the seed was not run again.
 
 **Cost.** None.
+
+**Second look.** Only read, not run. The new advice is given only once the statement's commit has been ruled out, and the commits of tables, commands and attached catalogs are all recorded for that. No path was found on which "nothing was changed" is false.

@@ -60,6 +60,29 @@ final class IcebergFiltersTest {
         checkChanges(table, "c < DATE '2025-01-01'");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "information_schema.columns, table_catalog, table_schema",
+        "system.metadata.table_comments, catalog_name, schema_name"
+    })
+    void aListingDoesNotTakeATableThatCannotBeReadForAbsent(String listing, String catalog, String schema)
+            throws IOException {
+        String table = create("PARQUET", null, "integer", List.of("1"));
+        String query = "SELECT * FROM %s WHERE %s = 'ice' AND %s = 'main' AND table_name = "
+                .formatted(listing, catalog, schema);
+        assertThat(sql.rows(query + "'absent'")).isEmpty();
+        assertThat(sql.rows(query + "'" + table + "'")).isNotEmpty();
+
+        Path version = dir.resolve(table + "/metadata/v1.metadata.json");
+        String sound = Files.readString(version);
+        Files.writeString(version, "damaged");
+        try {
+            assertThatThrownBy(() -> sql.rows(query + "'" + table + "'")).hasMessageContaining("metadata");
+        } finally {
+            Files.writeString(version, sound);
+        }
+    }
+
     @Test
     void aRangeLeavesThePartitionOfANestedNull() {
         String table = create("AVRO", "\"c.a\"", "row(a integer)", List.of("ROW(1)", "ROW(9)", "ROW(NULL)", "NULL"));

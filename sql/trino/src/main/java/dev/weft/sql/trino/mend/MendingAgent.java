@@ -48,6 +48,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "HeapMends",
             "JsonMends",
             "JsonPathMends",
+            "ListingMends",
             "ParquetMends",
             "PlanMends",
             "SyntaxMends",
