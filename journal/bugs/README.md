@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 449, 423 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 450, 424 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -302,6 +302,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A slow drop of a folder of Parquet deleted the manifest of the next table of that name](slow-drop-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow withdrawal of a folder of Parquet could delete the manifest of the next table of that name](slow-withdrawal-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |
+| LOSS | [One of the lowest numbers that another program had stored in a truncated partition was taken for a great one](stored-lowest-number-lies-in-a-positive-partition.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a table that keeps its versions elsewhere deleted another table in its folder](table-with-versions-elsewhere-deleted-its-neighbour.md) |  | fixed |
 | LOSS | [An unload overwrote the file behind a planted link, or behind a link to its standard output](unload-wrote-through-a-planted-link.md) |  | fixed |
 | LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |

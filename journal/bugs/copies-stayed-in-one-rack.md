@@ -15,4 +15,4 @@
 
 **Cost.** With two racks each holds a copy of everything, so a small rack fills first. An existing cluster with uneven racks moves copies after the upgrade.
 
-**Second look.** Read for a move that never ends, or that costs a copy when the other rack goes away again. Nothing was found.
+**Second look.** A tester read for a move that never ends, or that costs a copy when the other rack goes away again. Nothing was found.

@@ -15,4 +15,4 @@
 
 **Cost.** The answer to a read between nodes changed its form. A file whose every copy gives a lasting read error is never called lost, though its copies count as missing.
 
-**Second look.** Read for a copy that is listed again while damaged, or after its deletion. It is read whole first, and listed under the lock that deletion takes.
+**Second look.** A tester read for a copy that is listed again while damaged, or after its deletion. It is read whole first, and listed under the lock that deletion takes.

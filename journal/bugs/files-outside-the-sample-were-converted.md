@@ -15,4 +15,4 @@
 
 **Cost.** The footer is read once more for each split. A file outside the sample is now refused even where its type could have been widened, as one inside the sample always was.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

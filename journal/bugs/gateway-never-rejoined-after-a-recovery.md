@@ -16,4 +16,4 @@ The first attempt passed such an entry on to Ratis, whose answer sent the leader
 
 **Cost.** None.
 
-**Second look.** Read with logs that are longer, shorter and restarted, and with a survivor whose own tail was uncommitted: each is set aside, or replaced by Ratis. `ReplicaTest.aHistoryIsGivenUpOnlyForAnEntryOfARecoveryThatIsCommitted` forces the answer to an entry that is not committed.
+**Second look.** A tester read with logs that are longer, shorter and restarted, and with a survivor whose own tail was uncommitted: each is set aside, or replaced by Ratis. `ReplicaTest.aHistoryIsGivenUpOnlyForAnEntryOfARecoveryThatIsCommitted` forces the answer to an entry that is not committed.

@@ -15,4 +15,4 @@
 
 **Cost.** A job whose first spool takes 20 s longer than its whole interval now ends without an iteration.
 
-**Second look.** Read for a wait that `windDown` does not reach. None was found.
+**Second look.** A tester read for a wait that `windDown` does not reach. None was found.

@@ -16,4 +16,4 @@
 **Cost.** None.
 
 **Second look.** A tester ran the first reproduction again, and read every version of tables that had been replaced twice. It held.
-Ran the finder's script, and read old versions with filters after a replacement had removed the partition column or changed its type. The rows were right.
+Another tester ran the finder's script, and read old versions with filters after a replacement had removed the partition column or changed its type. The rows were right.

@@ -13,7 +13,7 @@
 
 **Fix.** Such a bound skips no partition, and the rows are tested. Such a value is not written. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
-**Cost.** The few lowest bigints are refused in such a column, as the lowest integers were. One that an earlier release or another program has stored is still missed by ranges, and keeps `optimize` from running; `=` finds it, to delete it.
+**Cost.** The few lowest bigints are refused in such a column, as the lowest integers were. One that an earlier release or another program has stored [needed a fix of its own](stored-lowest-number-lies-in-a-positive-partition.md).
 
 **Second look.** A tester ran the first reproduction again, for integers and bigints in Parquet and Avro. It held.
-Ran the finder's script and 150 filters at both ends of integer and bigint, with widths of 7, 10 and 1,024; all were right. A lowest bigint that an earlier build had stored could be deleted with `=`, as the file says. But it still lies in a positive partition, so `DELETE ... WHERE c >= 10` took such a row too.
+Another tester ran the finder's script and 150 filters at both ends of integer and bigint, with widths of 7, 10 and 1,024; all were right. A lowest bigint that an earlier build had stored could be deleted with `=`. But it still lies in a positive partition, so `DELETE ... WHERE c >= 10` took such a row too.

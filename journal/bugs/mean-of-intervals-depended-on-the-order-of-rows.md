@@ -15,4 +15,4 @@
 
 **Cost.** An older model with such a sum may get other bits.
 
-**Second look.** Ran the finder's script, whose six trainings now give one fingerprint. On 500 short intervals, with negative ones and NULLs, the exact mean equalled Trino's own under ROLLUP, DISTINCT, FILTER, three window frames and no rows. The new test's first mean is 0 by Trino's function and 1 by the exact one.
+**Second look.** A tester ran the finder's script, whose six trainings now give one fingerprint. On 500 short intervals, with negative ones and NULLs, the exact mean equalled Trino's own under ROLLUP, DISTINCT, FILTER, three window frames and no rows. The new test's first mean is 0 by Trino's function and 1 by the exact one.

@@ -15,4 +15,4 @@
 
 **Cost.** Schedules that are due together now check and count at the same time.
 
-**Second look.** Read for two threads that start one time twice. The start and the move to the next time are one transaction.
+**Second look.** A tester read for two threads that start one time twice. The start and the move to the next time are one transaction.

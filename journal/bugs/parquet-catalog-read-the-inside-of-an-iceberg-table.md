@@ -15,4 +15,4 @@
 
 **Cost.** On S3, three more listings for each level of the location's path, for each table in a statement.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

@@ -15,4 +15,4 @@
 
 **Cost.** Those two kinds of folder must be renamed.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

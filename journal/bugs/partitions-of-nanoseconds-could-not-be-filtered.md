@@ -16,4 +16,4 @@
 **Cost.** A long list of such times takes longer to test against each file.
 
 **Second look.** A tester ran the first reproduction again, with lists and far dates, in 2024 and in 1970. It held.
-Ran the finder's script, and IN, NOT IN, a subquery, bounds in the years 1000 and 9999 and a DELETE on 20 partitions of nanoseconds. All counts were right.
+Another tester ran the finder's script, and IN, NOT IN, a subquery, bounds in the years 1000 and 9999 and a DELETE on 20 partitions of nanoseconds. All counts were right.

@@ -16,4 +16,4 @@
 **Cost.** None.
 
 **Second look.** A tester read the fix, and ran the first reproduction again. The statement is refused and the old view stays.
-Ran the finder's script, and tried a parameter in a LIMIT, in an Iceberg view and in a materialized view; all were refused. Prepared views without parameters, one with a question mark in a text, are still created.
+Another tester ran the finder's script, and tried a parameter in a LIMIT, in an Iceberg view and in a materialized view; all were refused. Prepared views without parameters, one with a question mark in a text, are still created.

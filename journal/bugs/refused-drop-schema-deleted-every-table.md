@@ -15,4 +15,4 @@
 
 **Cost.** None.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

@@ -15,4 +15,4 @@
 
 **Cost.** If no node has room for all of a group, its repair waits and says so. Before, it filled some node's disk with a part. The nodes' reports gain fields.
 
-**Second look.** Read for a holder that is wrongly taken to have failed. It only becomes a leaver, and is read from until the others have every file, so no copy is lost.
+**Second look.** A tester read for a holder that is wrongly taken to have failed. It only becomes a leaver, and is read from until the others have every file, so no copy is lost.

@@ -16,4 +16,4 @@
 **Cost.** Such a column needs another name, or a new table. A table that is already in this state is not repaired.
 
 **Second look.** A tester ran the first reproduction again, and replacements that drop a partition column, bring it back or take a partition's name. Each was refused or left a table that could be read.
-Ran the finder's script and a dozen more tables, with nested, renamed, removed and returning partition columns, sort orders, and columns named like an earlier partition. Each change either worked or was refused, and every table stayed readable.
+Another tester ran the finder's script and a dozen more tables, with nested, renamed, removed and returning partition columns, sort orders, and columns named like an earlier partition. Each change either worked or was refused, and every table stayed readable.

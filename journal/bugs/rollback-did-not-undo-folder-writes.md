@@ -15,4 +15,4 @@
 
 **Cost.** A client with auto-commit off gets an error for such a write.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

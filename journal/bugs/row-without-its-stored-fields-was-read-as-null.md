@@ -16,4 +16,4 @@
 **Cost.** The change is refused also if no such file is left, or the files are not Parquet. A new column can take the row's place.
 
 **Second look.** A tester ran the first reproduction again, and reads of newly added nested fields, which the refusal does not catch by mistake. A rollback could still bring back such files; run again after a further fix, it is refused.
-Ran the finder's script, and tried to take a row's last stored field away inside another row, inside an array, and by SET DATA TYPE; all were refused. Reads of fields that were added later, a renamed field, and a replacement with other fields still work.
+Another tester ran the finder's script, and tried to take a row's last stored field away inside another row, inside an array, and by SET DATA TYPE; all were refused. Reads of fields that were added later, a renamed field, and a replacement with other fields still work.

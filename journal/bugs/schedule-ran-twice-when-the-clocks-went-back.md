@@ -15,4 +15,4 @@
 
 **Cost.** A schedule for every minute or hour rests during the hour that is repeated.
 
-**Second look.** Read for moments inside the repeated hour and at the jump. Nothing was found.
+**Second look.** A tester read for moments inside the repeated hour and at the jump. Nothing was found.

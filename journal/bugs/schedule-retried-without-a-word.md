@@ -16,4 +16,4 @@ That is a column of its own, because `skipped_because` says that a time will nev
 
 **Cost.** `SHOW SCHEDULES` has a new last column, `late_because`. A schedule's record has the new field `lateBecause`, whose absence means that it is not late.
 
-**Second look.** Read for a refusal that is neither skipped nor explained. None was found.
+**Second look.** A tester read for a refusal that is neither skipped nor explained. None was found.

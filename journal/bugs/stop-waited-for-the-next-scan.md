@@ -17,4 +17,4 @@ The test stops a job that is backing off, opening, sampling, starting its nodes,
 
 **Cost.** After a stop, nodes that make no progress are waited for 5 s, or for three iterations or commits, or for a fifth of the unsaved time, whichever is longest. Then the unsaved work is given up. A job that is stopped before its first attempt has opened makes no version 0.
 
-**Second look.** Read for a slow but healthy job that loses work. One whose last save takes over three times the estimate, and longer than the other two limits, did lose what was unsaved. [That is fixed](stop-gave-up-a-slow-save.md).
+**Second look.** A tester read for a slow but healthy job that loses work. One whose last save takes over three times the estimate, and longer than the other two limits, did lose what was unsaved. [That is fixed](stop-gave-up-a-slow-save.md).

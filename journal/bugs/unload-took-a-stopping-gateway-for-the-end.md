@@ -19,4 +19,4 @@ Exports, imports, loads and backups move their bytes in requests that are not su
 
 **Cost.** A JDBC client of a stopped gateway now tries again for two minutes, as it does for a killed one, where it often failed at once.
 
-**Second look.** Ran unload, sql, export, import, load and backup together, in the middle of their transfers, through 13 SIGTERMs, 3 SIGKILLs and 3 cuts of their connections, and struck 8 restores, with and without TLS. No command that exited with 0 was found short (of the five such backups, one was restored and was whole), and plain HTTP clients never got an empty 200. By reading, the new tests do not depend on timing, and no existing test has a statement waiting on a gateway that it stops in an orderly way.
+**Second look.** A tester ran unload, sql, export, import, load and backup together, in the middle of their transfers, through 13 SIGTERMs, 3 SIGKILLs and 3 cuts of their connections, and struck 8 restores, with and without TLS. No command that exited with 0 was found short (of the five such backups, one was restored and was whole), and plain HTTP clients never got an empty 200. By reading, the new tests do not depend on timing, and no existing test has a statement waiting on a gateway that it stops in an orderly way.

@@ -15,4 +15,4 @@
 
 **Cost.** Checksums are no longer compared in fields that a statement does not read. A large chunk is still inspected before it is skipped.
 
-**Second look.** Read against the connectors' sources, the probe picks the same row group as they do, and each selected field that they decode is checked. What Iceberg reads for its deletions [had never been checked](iceberg-delete-files-were-read-unchecked.md), which is mended.
+**Second look.** A tester read against the connectors' sources, the probe picks the same row group as they do, and each selected field that they decode is checked. What Iceberg reads for its deletions [had never been checked](iceberg-delete-files-were-read-unchecked.md), which is mended.

@@ -15,4 +15,4 @@
 
 **Cost.** `register_table`, `unregister_table`, `add_files` and `add_files_from_table` are unknown in a folder. None of them could work there.
 
-**Second look.** Read against its cousins, and its test was run again; nothing was found.
+**Second look.** A tester read against its cousins, and its test was run again; nothing was found.

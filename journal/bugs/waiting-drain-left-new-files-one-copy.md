@@ -15,4 +15,4 @@
 
 **Cost.** A cluster of two machines whose dead one is being drained takes no writes until another is added. Before, it took them with one copy.
 
-**Second look.** Read for a draining node that is down, that shares a machine, or that is removed during a write. No way to one copy was found.
+**Second look.** A tester read for a draining node that is down, that shares a machine, or that is removed during a write. No way to one copy was found.

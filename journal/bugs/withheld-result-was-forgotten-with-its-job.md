@@ -15,4 +15,4 @@
 
 **Cost.** That record gains the field `withheld`, whose absence means that none was recorded.
 
-**Second look.** Read for a failed job, `publish = false`, a later publication and a replaced model, whose tags are another record. Nothing was found; a result of an earlier release is still forgotten with its job.
+**Second look.** A tester read for a failed job, `publish = false`, a later publication and a replaced model, whose tags are another record. Nothing was found; a result of an earlier release is still forgotten with its job.

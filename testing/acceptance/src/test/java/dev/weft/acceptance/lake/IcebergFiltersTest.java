@@ -268,6 +268,52 @@ final class IcebergFiltersTest {
         checkChanges(table, "c > " + least);
     }
 
+    /** Weft refuses to write such a number, so the partitions are written as another column's, and then declared to be its. */
+    @ParameterizedTest
+    @CsvSource({
+        "PARQUET, bigint, bigint, c >= 10",
+        "AVRO, bigint, bigint, c < 0",
+        "AVRO, integer, integer, c >= 10",
+        "PARQUET, integer, bigint, c < 0"
+    })
+    void aLowestNumberThatAnotherProgramHasStoredIsNotTakenForAGreatOne(
+            String format, String type, String widened, String deleted) throws IOException {
+        String table = "t" + tables++;
+        boolean narrow = type.equals("integer");
+        long lowest = (narrow ? Integer.MIN_VALUE : Long.MIN_VALUE) + 1;
+        long multiple = lowest - Math.floorMod(lowest, 10);
+        sql.execute("""
+                CREATE TABLE %s WITH (format = '%s', partitioning = ARRAY['p']) AS
+                SELECT id, CAST(c AS %3$s) c, CAST(p AS %3$s) p FROM (VALUES (0, %4$d, %5$d), (1, 25, 20), (2, -15, -20), (3, NULL, NULL)) t(id, c, p)
+                """.formatted(table, format, type, lowest, narrow ? (int) multiple : multiple));
+        Path version = dir.resolve(table + "/metadata/v1.metadata.json");
+        Files.writeString(
+                version,
+                Files.readString(version)
+                        .replace(
+                                "\"name\":\"p\",\"transform\":\"identity\",\"source-id\":3",
+                                "\"name\":\"c_trunc\",\"transform\":\"truncate[10]\",\"source-id\":2"));
+        assertThat(version).content().contains("truncate[10]");
+        if (!widened.equals(type)) {
+            sql.execute("ALTER TABLE %s ALTER COLUMN c SET DATA TYPE %s".formatted(table, widened));
+        }
+
+        checkReads(
+                table,
+                "c < 0",
+                "c >= 10",
+                "c < -20",
+                "c >= -20 AND c < 30",
+                "c >= " + lowest,
+                "c > " + lowest,
+                "c <= " + lowest);
+        List<Object> others = new ArrayList<>(matching(table, "true"));
+        others.removeAll(matching(table, deleted));
+        sql.execute("DELETE FROM %s WHERE %s".formatted(table, deleted));
+
+        assertThat(matching(table, "true")).isEqualTo(others);
+    }
+
     @ParameterizedTest
     @CsvSource({"c, timestamp(9)", "c, timestamp(9) with time zone", "day(c), timestamp(9)"})
     void partitionsOfNanosecondsAreFiltered(String partition, String type) {

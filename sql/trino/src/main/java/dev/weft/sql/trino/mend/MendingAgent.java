@@ -58,7 +58,8 @@ public final class MendingAgent implements ClassFileTransformer {
     private static final List<String> LAKE_PACKAGES =
             List.of("io/trino/orc/", "io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
-    private static final List<String> LAKE_CLASSES = List.of("IcebergMends", "OrcMends", "SchemaMends");
+    private static final List<String> LAKE_CLASSES =
+            List.of("IcebergMends", "OrcMends", "SchemaMends", "TruncationMends");
 
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
 

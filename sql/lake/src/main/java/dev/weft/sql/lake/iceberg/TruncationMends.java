@@ -1,0 +1,102 @@
+package dev.weft.sql.lake.iceberg;
+
+import static org.apache.iceberg.expressions.Expression.Operation.GT;
+import static org.apache.iceberg.expressions.Expression.Operation.GT_EQ;
+import static org.apache.iceberg.expressions.Expression.Operation.LT;
+import static org.apache.iceberg.expressions.Expression.Operation.LT_EQ;
+
+import dev.weft.sql.spi.Mend;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Other writers truncate the lowest numbers of a type to a multiple that wraps round, so that their partition seems to be the
+ * greatest. Ranges must judge it by the numbers that it holds. The engine's agent finds this class by its name.
+ */
+public final class TruncationMends {
+    private static final Set<Expression.Operation> RANGES = Set.of(LT, LT_EQ, GT, GT_EQ);
+
+    /** A partition whose value has wrapped round, and whether a range takes some or all of the numbers that it can hold. */
+    private record Wrapped(PartitionField field, long value, boolean some, boolean all) {}
+
+    private TruncationMends() {}
+
+    @Mend("/org/apache/iceberg/expressions/Projections$InclusiveProjection.predicate")
+    public static Expression partitionsToRead(MethodHandle original, Object projection, BoundPredicate<?> condition)
+            throws Throwable {
+        var partitions = (Expression) original.invoke(projection, condition);
+        var spec = (PartitionSpec) valueOf(projection, projection.getClass().getSuperclass(), "spec");
+        for (Wrapped wrapped : wrappedPartitions(spec, condition)) {
+            String name = wrapped.field().name();
+            partitions = wrapped.some()
+                    ? Expressions.or(partitions, Expressions.equal(name, wrapped.value()))
+                    : Expressions.and(partitions, Expressions.notEqual(name, wrapped.value()));
+        }
+        return partitions;
+    }
+
+    /** What is left of a condition within one partition. A deletion of whole files goes by this. */
+    @Mend("/org/apache/iceberg/expressions/ResidualEvaluator$ResidualVisitor.predicate")
+    public static Expression leftToTest(MethodHandle original, Object visitor, BoundPredicate<?> condition)
+            throws Throwable {
+        Object evaluator = valueOf(visitor, visitor.getClass(), "this$0");
+        var spec = (PartitionSpec) valueOf(evaluator, visitor.getClass().getEnclosingClass(), "spec");
+        for (Wrapped wrapped : wrappedPartitions(spec, condition)) {
+            var partition = (StructLike) valueOf(visitor, visitor.getClass(), "struct");
+            if (partition.get(spec.fields().indexOf(wrapped.field()), Object.class) instanceof Number value
+                    && value.longValue() == wrapped.value()) {
+                return wrapped.all()
+                        ? Expressions.alwaysTrue()
+                        : wrapped.some() ? condition : Expressions.alwaysFalse();
+            }
+        }
+        return (Expression) original.invoke(visitor, condition);
+    }
+
+    /** A bigint can also have the wrapped partition of integers, from before it was widened. No other number lies in either. */
+    private static List<Wrapped> wrappedPartitions(PartitionSpec spec, BoundPredicate<?> condition) {
+        boolean wide = condition.term().type() instanceof Types.LongType;
+        if (!RANGES.contains(condition.op()) || !(wide || condition.term().type() instanceof Types.IntegerType)) {
+            return List.of();
+        }
+        @SuppressWarnings("unchecked")
+        var range = (BoundPredicate<Object>) condition;
+        LongPredicate takes = number -> range.test(wide ? (Object) number : (Object) (int) number);
+        List<Wrapped> found = new ArrayList<>();
+        for (PartitionField field : spec.getFieldsBySourceId(condition.ref().fieldId())) {
+            String transform = field.transform().toString();
+            if (!transform.startsWith("truncate[")) {
+                continue;
+            }
+            int width = Integer.parseInt(transform.replaceAll("\\D", ""));
+            for (long least :
+                    wide ? List.of(Long.MIN_VALUE, (long) Integer.MIN_VALUE) : List.of((long) Integer.MIN_VALUE)) {
+                int excess = Math.floorMod(least, width);
+                if (excess != 0) {
+                    long value = least == Integer.MIN_VALUE ? (int) (least - excess) : least - excess;
+                    boolean first = takes.test(least);
+                    boolean last = takes.test(least + (width - excess - 1));
+                    found.add(new Wrapped(field, value, first || last, first && last));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static Object valueOf(Object owner, Class<?> type, String name) throws ReflectiveOperationException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+}
