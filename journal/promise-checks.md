@@ -223,3 +223,18 @@ P10 to P12, P76, P96, P97, P117 and P120 were not checked, and ten promises only
 In seed 770232, two statements at one gateway took over 180 s. That gateway started twice in this time, for about 115 s each on starved cores, and served for 39 s in between.
 The two were sent during the first start, with 22 others that ended 17 to 35 s after it. After the second start, the like took up to 47 s, as did the same client's next `MERGE`. So the two were probably still at work when the gateway was wiped,
 and JDBC then tried again until the limit had passed: seven later statements that the wipe cut off failed only once the gateway was back. Nothing in the record points to a hang, but it does not rule one out, since the gateway's log was not kept.
+
+## After the last batch of fixes
+
+Further testers each read some of the fixes, and tried to break them on real processes; each bug's file says what they tried. They found no fix that had made an answer wrong, but eleven older bugs beside them, and a new test that [failed in one run of three](testing.md#changes-to-fault-tests).
+Another checked the promises again on 40f4a1bb, one cluster at a time on six cores. Each seed was new and ran once.
+
+| Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
+|---|--:|---|--:|---|---|
+| `weft faults --nodes 5 --seconds 300 --chores --releases --backups --storms 0.2` | 881141 | 9: power-loss 4, wiped-disk 3, drain, flipped-catalog | 6,893, of which 1,190 failed | All 22 kept | 8.3 s, 5.8 s |
+| The outside checker, 5 nodes, 240 s | 881242 | 8: a node deaf at a commit twice, a node cut off, a kill, an old disk, a short and a long pause, a split | 5,772, of which 4,027 confirmed | All 28 held | 6.7 s, 3.0 s |
+| `weft faults --nodes 4 --seconds 150 --chores --releases --backups --storms 0 --kinds recover,recover-behind` | 881343 | 3: recover 2, recover-behind | 3,294, of which 1,114 failed | All 22 kept | 8.4 s; 44.6 s while two gateways restarted |
+| `weft faults --nodes 4 --seconds 150 --guarded --chores --releases --storms 0.4` | 881444 | 2: hostile-clients, wiped-disk | 4,464, of which 997 failed | All 22 kept | 6.2 s, **14.1 s** |
+| The extended checker, guarded, 4 nodes, 110 s | 881545 | 7: six short losses of the majority, a cut link | 1,178, of which 906 confirmed | **[One listing was empty](bugs/listing-of-one-table-was-empty-in-an-outage.md)**, and all else held | Not timed |
+
+Three things were seen and not traced: the wait for a read during the attack; 13 statements of visitors that failed then only after two minutes of retries; and an "unexpected state" that a stage of the engine logged during a recovery, with no effect that a rule saw.

@@ -1,0 +1,47 @@
+# An account of the fixes
+
+After ad0d0f4c we added no feature and did no work on speed. An outside check had left 162 reproductions of bugs, and mending those led to many more. This page says where that ended.
+[The index](bugs/README.md) has every bug, and [the checks](promise-checks.md) every run.
+
+| Class | Fixed | Open |
+|---|--:|--:|
+| Confirmed data lost | 76 | 4 |
+| A wrong answer | 125 | 2 |
+| A security hole | 24 | 0 |
+| A node that ends, or grows without a bound | 26 | 0 |
+| Something that never ends | 42 | 3 |
+| Any other broken promise | 131 | 17 |
+| **All** | **424** | **26** |
+
+Each fix has a test, and someone who did not write it has looked for a way to break it, though often only by reading. Some thirty files say that a test of theirs was not run without the fix.
+
+## The search had not run dry
+
+Every fresh search found something, the last one too. In their last hour and a half, testers found over forty bugs, and among them was a plain `DELETE` that took the wrong rows of an Iceberg table.
+Those are fixed, but **there are surely more.** They lay mostly in what we take from Trino and Iceberg, and needed no fault. Of these parts, attached catalogs are the least explored: the last testers tried neither S3 nor a catalog service.
+In the same time no kill, pause, cut or lost disk cost confirmed data that the promises cover, and three kinds of answer were silently short around a fault. Those are fixed too.
+
+## What can still lose data or give a wrong answer
+
+| Bug | What was tried |
+|---|---|
+| [A gateway that is resumed from a snapshot of its memory](bugs/gateway-resumed-from-memory-forgets-commits.md) | The gateways cannot tell it from a pause. A worker that saw the change shows it up; a narrower gap is possible, and was not built |
+| [A recovery from an old or damaged disk](bugs/recovery-from-an-old-disk-names-deleted-files.md) | To be ready for it, no file could ever be deleted. A recovery now prefers a whole catalog |
+| [Disks that were replaced in turn, and return together](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md) | The only copies are then on folders that no node runs. The cluster names those, and takes the files back from any one |
+| [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed where the catalog lists that table. Otherwise a search for orphans cannot know. **For a drop there is a fix left to try,** which we judged too risky to make last |
+| [CSV without a header](bugs/csv-cannot-show-that-it-has-a-header.md) | The same bytes can mean either. The doubt was narrowed to first rows of plain words |
+| [A service's table that is attached by its folder](bugs/folder-shows-a-version-that-its-service-never-committed.md) | The folder does not show whether its last version was committed. The only cure is to refuse all such tables |
+
+The other twenty cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
+One is an outside reproduction that we left on purpose: [a gateway that restarts while another is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md) waits, since it might have an old disk.
+
+A fix does not repair what its bug had already stored. [The page on upgrading](../docs/upgrading.md) says which tables to check, and which models to create again.
+
+## What the fixes cost
+
+The main benchmark became 12% slower, and the analysts' job 15%; we have not found out why, and did not measure again after the last fixes. Stored data and the protocols have new versions, so all nodes upgrade together, and there is no way back but a backup.
+Several states that used to go on and risk data now stop and wait for an operator. [The same page](../docs/upgrading.md#what-the-fixes-cost) lists every cost.
+
+## What was never run
+
+The fixed system has run on one machine only, with up to 28 nodes as separate processes. Nothing has run on 1,000 machines or on the cluster of the brief, and the suite has not run whole on two cores.
