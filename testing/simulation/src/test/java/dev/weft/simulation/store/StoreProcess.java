@@ -200,7 +200,7 @@ final class StoreProcess extends SimulatedProcess {
         public void removeIf(String id, Predicate<Snapshot> condition) {
             askGateways(() -> {
                 if (condition.test(world.truth())) {
-                    world.find(id).ifPresent(world::remove);
+                    world.find(id).ifPresent(world::retire);
                 }
                 return true;
             });

@@ -103,6 +103,15 @@ final class StoreWorld extends SimulatedWorld {
         apply(Transaction.on(truth()).delete(Member.key(node.member.id())).build());
     }
 
+    /** Removes a drained node. A gateway gets a successor that stores nothing, since the catalog needs gateways and a leader. */
+    void retire(Node node) {
+        remove(node);
+        if (node.member.gateway()) {
+            Node successor = add(newName("m"), true, false);
+            leader = leader == node ? successor : leader;
+        }
+    }
+
     void start(Node node) {
         node.boot = new StoreProcess(this, node);
         scheduler.spawn(node.boot.life, () -> onBoot.accept(node.boot));
