@@ -268,6 +268,14 @@ final class IcebergFiltersTest {
         checkChanges(table, "c > " + least);
     }
 
+    @Test
+    void aVeryWideTruncationOfIntegersHidesNoRow() {
+        String table = create("AVRO", "truncate(c, 2000000000)", "integer", List.of("5", "200000000", "-7", "NULL"));
+
+        checkReads(table, "c = 200000000", "c > 150000000", "c IN (5, 200000000)", "c < 0");
+        checkChanges(table, "c >= 0");
+    }
+
     /** Weft refuses to write such a number, so the partitions are written as another column's, and then declared to be its. */
     @ParameterizedTest
     @CsvSource({
@@ -306,7 +314,9 @@ final class IcebergFiltersTest {
                 "c >= -20 AND c < 30",
                 "c >= " + lowest,
                 "c > " + lowest,
-                "c <= " + lowest);
+                "c <= " + lowest,
+                "c = " + lowest,
+                "c IN (25, %d)".formatted(lowest));
         List<Object> others = new ArrayList<>(matching(table, "true"));
         others.removeAll(matching(table, deleted));
         sql.execute("DELETE FROM %s WHERE %s".formatted(table, deleted));

@@ -48,6 +48,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -59,6 +60,9 @@ import org.apache.iceberg.types.Types;
 
 /** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
 public final class IcebergMends {
+    /** At a greater width, Iceberg's truncation of an integer overflows, so its partitions say nothing of their rows. */
+    private static final int WIDEST_SOUND_TRUNCATION = 1 << 30;
+
     private IcebergMends() {}
 
     /**
@@ -112,7 +116,7 @@ public final class IcebergMends {
      */
     @Mend("plugin/iceberg/IcebergUtil.canEnforceRangeWithPartitioningField")
     public static boolean selectsWholePartitions(
-            MethodHandle original, Object field, ColumnTransform transform, Range range, MethodHandle equal)
+            MethodHandle original, PartitionField field, ColumnTransform transform, Range range, MethodHandle equal)
             throws Throwable {
         try {
             List<Object> partitions = Stream.concat(range.getLowValue().stream(), range.getHighValue().stream())
@@ -120,6 +124,7 @@ public final class IcebergMends {
                             transform.valueTransform().apply(TypeUtils.writeNativeValue(range.getType(), bound), 0))
                     .toList();
             return (boolean) original.invoke(field, transform, range, equal)
+                    && TruncationMends.widthOf(field.transform()) <= WIDEST_SOUND_TRUNCATION
                     && !(transform.temporal() && partitions.stream().anyMatch(partition -> (long) partition <= 0));
         } catch (TrinoException _) {
             // A bound is in no partition that can be stored.
@@ -131,7 +136,9 @@ public final class IcebergMends {
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
     public static Object partitionsOfIntegers(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return wrapsRound(truncate, condition) ? null : original.invoke(truncate, name, condition);
+        return TruncationMends.widthOf(truncate) > WIDEST_SOUND_TRUNCATION || wrapsRound(truncate, condition)
+                ? null
+                : original.invoke(truncate, name, condition);
     }
 
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.project")
@@ -144,7 +151,7 @@ public final class IcebergMends {
         if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
             return false;
         }
-        int width = Integer.parseInt(truncate.toString().replaceAll("\\D", ""));
+        int width = TruncationMends.widthOf(truncate);
         var bound = (Number) condition.asLiteralPredicate().literal().value();
         long least = bound instanceof Integer ? Integer.MIN_VALUE : Long.MIN_VALUE;
         return isBelowFirstPartition(

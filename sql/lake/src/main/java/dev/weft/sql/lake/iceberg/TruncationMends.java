@@ -1,7 +1,9 @@
 package dev.weft.sql.lake.iceberg;
 
+import static org.apache.iceberg.expressions.Expression.Operation.EQ;
 import static org.apache.iceberg.expressions.Expression.Operation.GT;
 import static org.apache.iceberg.expressions.Expression.Operation.GT_EQ;
+import static org.apache.iceberg.expressions.Expression.Operation.IN;
 import static org.apache.iceberg.expressions.Expression.Operation.LT;
 import static org.apache.iceberg.expressions.Expression.Operation.LT_EQ;
 
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
@@ -22,12 +25,12 @@ import org.apache.iceberg.types.Types;
 
 /**
  * Other writers truncate the lowest numbers of a type to a multiple that wraps round, so that their partition seems to be the
- * greatest. Ranges must judge it by the numbers that it holds. The engine's agent finds this class by its name.
+ * greatest. Conditions must judge it by the numbers that it holds. The engine's agent finds this class by its name.
  */
 public final class TruncationMends {
-    private static final Set<Expression.Operation> RANGES = Set.of(LT, LT_EQ, GT, GT_EQ);
+    private static final Set<Expression.Operation> COMPARISONS = Set.of(LT, LT_EQ, GT, GT_EQ, EQ, IN);
 
-    /** A partition whose value has wrapped round, and whether a range takes some or all of the numbers that it can hold. */
+    /** A partition whose value has wrapped round, and whether a condition takes some or all of the numbers that it can hold. */
     private record Wrapped(PartitionField field, long value, boolean some, boolean all) {}
 
     private TruncationMends() {}
@@ -67,31 +70,43 @@ public final class TruncationMends {
     /** A bigint can also have the wrapped partition of integers, from before it was widened. No other number lies in either. */
     private static List<Wrapped> wrappedPartitions(PartitionSpec spec, BoundPredicate<?> condition) {
         boolean wide = condition.term().type() instanceof Types.LongType;
-        if (!RANGES.contains(condition.op()) || !(wide || condition.term().type() instanceof Types.IntegerType)) {
+        if (!COMPARISONS.contains(condition.op()) || !(wide || condition.term().type() instanceof Types.IntegerType)) {
             return List.of();
         }
         @SuppressWarnings("unchecked")
-        var range = (BoundPredicate<Object>) condition;
-        LongPredicate takes = number -> range.test(wide ? (Object) number : (Object) (int) number);
+        var comparison = (BoundPredicate<Object>) condition;
+        LongPredicate takes = number -> comparison.test(wide ? (Object) number : (Object) (int) number);
         List<Wrapped> found = new ArrayList<>();
         for (PartitionField field : spec.getFieldsBySourceId(condition.ref().fieldId())) {
-            String transform = field.transform().toString();
-            if (!transform.startsWith("truncate[")) {
-                continue;
-            }
-            int width = Integer.parseInt(transform.replaceAll("\\D", ""));
+            int width = widthOf(field.transform());
             for (long least :
                     wide ? List.of(Long.MIN_VALUE, (long) Integer.MIN_VALUE) : List.of((long) Integer.MIN_VALUE)) {
                 int excess = Math.floorMod(least, width);
                 if (excess != 0) {
                     long value = least == Integer.MIN_VALUE ? (int) (least - excess) : least - excess;
-                    boolean first = takes.test(least);
-                    boolean last = takes.test(least + (width - excess - 1));
-                    found.add(new Wrapped(field, value, first || last, first && last));
+                    long greatest = least + (width - excess - 1);
+                    // An answer can change only at a number that the condition names.
+                    boolean some = LongStream.concat(LongStream.of(least, greatest), numbersIn(condition))
+                            .anyMatch(number -> least <= number && number <= greatest && takes.test(number));
+                    boolean all = condition.op() != IN && takes.test(least) && takes.test(greatest);
+                    found.add(new Wrapped(field, value, some, all));
                 }
             }
         }
         return found;
+    }
+
+    /** The width of a truncation. Any other transform has 1, at which nothing wraps round. */
+    static int widthOf(Object transform) {
+        String text = transform.toString();
+        return text.startsWith("truncate[") ? Integer.parseInt(text.replaceAll("\\D", "")) : 1;
+    }
+
+    private static LongStream numbersIn(BoundPredicate<?> condition) {
+        Set<?> numbers = condition.isSetPredicate()
+                ? condition.asSetPredicate().literalSet()
+                : Set.of(condition.asLiteralPredicate().literal().value());
+        return numbers.stream().mapToLong(number -> ((Number) number).longValue());
     }
 
     private static Object valueOf(Object owner, Class<?> type, String name) throws ReflectiveOperationException {
