@@ -85,6 +85,7 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The checker counts no wait for a commit between one job's last commit and the request for the next (b7d6e959) | **No verdict changes,** since recovery times fail no run. It leaves out only time in which no job had been asked for |
 | The training simulation's `StallWatch` counts a commit as progress, after seed 1104 with tags had failed | **The test was wrong, and the new one is as strict.** Replayed without the change, the job had finished its last iteration and was scoring its versions over a bad network. It committed at 61.6 and 72.1 s, and was called silent at 89.0 s, before even the 20 s after which a job must give a reason. The limit of 15 looks stays, and only a change of the model's latest version starts a new count. With a job's reasons hidden, the old and the new watch fail the same 4 of the suite's 80 schedules; with its commits also made to hang, the same 16 of 20, at the same moments |
 | `CatalogRecoveryTest.aStumpThatHasLostItsMarkDoesNotPassForAWholeCatalog` chooses the segments that it deletes by their contents, after that case had failed in 7 of 19 runs | **The test was wrong, and the new one is as strict.** It deleted all but the first segment, and an early election ends that one before the history begins. The cut log was then no newer than the other gateway's whole one, so that going back was right. It now loses the damaged segment and all later ones, as it did whenever it passed. It passed 30 times of 30, and failed 6 of 6 without the fix |
+| The store's simulation gives a removed gateway a successor, after seed 11 had failed | **The test was wrong, and the new one is as strict.** The store now removes a drained gateway that is down. In that seed this was the leader, and the simulated world holds no elections, so nobody led again and a third copy was never made. Limits, timing, workload and checks are unchanged. It caught three planted bugs, two of them about as often as before, and 2,000 further schedules passed |
 
 The fixes of the store and of jobs changed these tests. Two cases of `LostDisksTest` waited for versions to give a lost segment up, which was the bug; they now back up without that wait, and one also restores, so they are **stricter**.
 `tellsUnreachableFromLost` first runs a round of maintenance, and asserts the same: **as strict**. The store's simulation allows "lost" only while every holder is replaced, which is what the word means, and leaves dead disks out of its search for garbage

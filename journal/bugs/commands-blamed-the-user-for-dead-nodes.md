@@ -17,3 +17,4 @@
 
 **Second look.** On real processes, a clone, a restore of a version and a publication still blamed the user when the version's files were out of reach or lost, since their errors did not carry the store's.
 They now give `FILE_UNAVAILABLE` and `FILE_LOST`, and that tester's script holds. The suite checks the second of these.
+With both holders of a version killed, a clone, a restore of a version and a publication each gave FILE_UNAVAILABLE. The case of lost files was only read.

@@ -14,3 +14,5 @@
 **Fix.** The drop is refused while the current snapshot has such a delete. `optimize` applies and removes them. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). Its test uses a folder, and was not run without the cure.
 
 **Cost.** A drop reads the manifests of the table's deletes. A table that is already in this state is not repaired.
+
+**Second look.** The drop was refused, also after the key had been renamed, and it worked after optimize, also when no row was left. A rollback to a snapshot from before that optimize is still confirmed after the drop, and reading the table is then refused. FOR VERSION AS OF reads that snapshot rightly.

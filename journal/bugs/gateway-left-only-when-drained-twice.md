@@ -16,3 +16,4 @@
 **Cost.** A draining gateway that was started again leaves by itself the next time that it is down, unless the drain is cancelled.
 
 **Second look.** On real processes, one `DRAIN NODE` removed a dead gateway, and its successor joined. A draining gateway that came back stayed while it ran, and left at its next pause of some seconds. Resumed, it read rightly but was not ready, a write through it had not ended after 30 s, and it joined again at its next start.
+By reading, a deposed leader could remove the last gateway if an operator has left all three draining and running. Repair would then wait until one restarts. That was not reproduced.

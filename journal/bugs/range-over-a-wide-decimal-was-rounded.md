@@ -15,3 +15,5 @@
 Eighty-two queries over seven types, with both orders and all kinds of edge, agreed with exact arithmetic, which they did not before. The tester's script holds now. The script in the suite was not itself run without the fix.
 
 **Cost.** None.
+
+**Second look.** A tester ran 160 random frames over twelve decimal types, in both orders, with offsets of up to 38 places and keys at the ends of their types. All agreed with exact arithmetic.

@@ -14,3 +14,5 @@
 **Fix.** It is refused beforehand, with an error that names the property to give. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). Its test uses a folder.
 
 **Cost.** None.
+
+**Second look.** Replacements from format 3 to 2, with and without a query, and from 2 to 1 were refused plainly and left no data file behind. Replacements in the same or a later format worked.

@@ -17,4 +17,4 @@ The test's first case failed without the fix; the others were added with it.
 
 **Cost.** Weft still refuses to write such a number, so an `UPDATE` or an `optimize` that would rewrite its row fails.
 
-**Second look.** A tester ran random filters, deletions, updates, compactions and changes of partitioning on about a hundred tables in all three formats, with widths from 1 to 2,000,000,000, and ranges judged the wrapped partition rightly, also where an earlier build had stored the lowest bigints. Two older faults showed: after a widening, `=` and `IN` missed such an integer, and a width above 2^30 on an integer column made filters miss, and a deletion take, ordinary rows. By reading, the new test does not depend on timing.
+**Second look.** A tester ran random filters, deletions, updates, compactions and changes of partitioning on about a hundred tables in all three formats, with widths from 1 to 2,000,000,000, and ranges judged the wrapped partition rightly, also where an earlier build had stored the lowest bigints. Two older faults showed: after a widening, `=` and `IN` missed such an integer, and a width above 2^30 on an integer column made filters miss, and a deletion take, ordinary rows. The first is mended here too, and the second has [its own entry](very-wide-truncation-hid-rows.md). By reading, the new test does not depend on timing.

@@ -2,11 +2,13 @@ package dev.weft.acceptance.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,11 +75,25 @@ final class IcebergFiltersTest {
         assertThat(sql.rows(query + "'absent'")).isEmpty();
         assertThat(sql.rows(query + "'" + table + "'")).isNotEmpty();
 
+        checkFailsWhileDamaged(table, query + "'" + table + "'");
+    }
+
+    @Test
+    @KnownBug(value = "columns-of-a-schema-leave-out-an-unreadable-table", failsWith = "the listing's error")
+    void norDoesAListingOfAllColumns() throws IOException {
+        String table = create("PARQUET", null, "integer", List.of("1"));
+
+        checkFailsWhileDamaged(table, "SELECT * FROM information_schema.columns WHERE table_schema = 'main'");
+    }
+
+    private static void checkFailsWhileDamaged(String table, String listing) throws IOException {
         Path version = dir.resolve(table + "/metadata/v1.metadata.json");
         String sound = Files.readString(version);
         Files.writeString(version, "damaged");
         try {
-            assertThatThrownBy(() -> sql.rows(query + "'" + table + "'")).hasMessageContaining("metadata");
+            assertThat(catchThrowable(() -> sql.rows(listing)))
+                    .as("the listing's error")
+                    .hasMessageContaining("metadata");
         } finally {
             Files.writeString(version, sound);
         }
