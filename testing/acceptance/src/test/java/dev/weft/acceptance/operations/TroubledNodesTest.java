@@ -71,6 +71,8 @@ final class TroubledNodesTest {
             String large =
                     "SELECT n, sha512(to_big_endian_64(n)) h FROM TABLE(sequence(start => 1, stop => 1500000)) t(n)";
             sql.execute("CREATE TABLE large AS " + large);
+            // A sequence has a part for each million, so no restart could spare one of three nodes by luck.
+            sql.execute("CREATE TABLE spread AS " + large.replace("1500000", "3000000") + " WHERE n % 2 = 0");
             sql.execute(
                     "CREATE TABLE bucketed WITH (bucketed_by = ARRAY['n'], bucket_count = 3) AS SELECT * FROM large");
             assertThat(sql.execute("UPDATE large SET n = -n")).isEqualTo(1_500_000);

@@ -1,15 +1,17 @@
 package dev.weft.sql.trino.nodes;
 
-import com.google.common.collect.Sets;
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.XxHash64;
 import io.trino.Session;
 import io.trino.execution.RemoteTask;
 import io.trino.execution.scheduler.BucketNodeMap;
+import io.trino.execution.scheduler.NodeMap;
 import io.trino.execution.scheduler.NodeSelector;
 import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.SplitPlacementResult;
+import io.trino.execution.scheduler.UniformNodeSelector;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;
 import io.trino.metadata.Split;
 import io.trino.node.InternalNode;
@@ -19,6 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -26,10 +30,9 @@ import java.util.stream.Collectors;
  * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
  *
  * @param narrow whether all that follows the scans is so little that the gateway does it
- * @param avoided the gateway, if its disk is full or failing. Trino cannot do without it, but it should not write or spill
+ * @param avoidsGateway whether its disk is full or failing. Trino cannot do without it, but it should not write or spill
  */
-public record WarmNodeSelector(NodeSelector uniform, boolean narrow, Set<InternalNode> avoided)
-        implements NodeSelector {
+public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avoidsGateway) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
     public record Factory(
@@ -52,14 +55,34 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, Set<Interna
             NodeSelector all = uniform.createNodeSelector(session);
             boolean avoid = cluster.diskTrouble().isPresent()
                     && !all.allNodes().stream().allMatch(gateway::equals);
-            return new WarmNodeSelector(all, small.isNarrow(session.getQueryId()), avoid ? Set.of(gateway) : Set.of());
+            if (avoid && all.allNodes().contains(gateway)) {
+                leaveOutGateway(all);
+            }
+            return new WarmNodeSelector(all, small.isNarrow(session.getQueryId()), avoid);
+        }
+
+        /** A selector can give coordinators only the work that no other node can do. It is told that this is the only one. */
+        private void leaveOutGateway(NodeSelector selector) {
+            AtomicReference<Supplier<NodeMap>> view = PrivateField.<AtomicReference<Supplier<NodeMap>>>of(
+                            UniformNodeSelector.class, "nodeMap")
+                    .get(selector);
+            Supplier<NodeMap> everyone = view.get();
+            view.set(() -> {
+                NodeMap nodes = everyone.get();
+                return new NodeMap(
+                        nodes.getNodesByHostAndPort(),
+                        nodes.getNodesByHost(),
+                        nodes.getWorkersByNetworkPath(),
+                        Set.of(gateway.getNodeIdentifier()));
+            });
+            PrivateField.of(UniformNodeSelector.class, "includeCoordinator").set(selector, false);
         }
     }
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit) {
         InternalNode gateway = selectCurrentNode();
-        if ((limit == 1 || narrow) && avoided.isEmpty()) {
+        if ((limit == 1 || narrow) && !avoidsGateway) {
             return List.of(gateway);
         }
         // Each gateway ranks the workers differently, and so has its own favourites.
@@ -73,7 +96,7 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, Set<Interna
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit, Set<InternalNode> excluded) {
-        return uniform.selectRandomNodes(limit, Sets.union(excluded, avoided));
+        return uniform.selectRandomNodes(limit, excluded);
     }
 
     @Override
@@ -83,11 +106,7 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, Set<Interna
 
     @Override
     public List<InternalNode> allNodes() {
-        return avoided.isEmpty()
-                ? uniform.allNodes()
-                : uniform.allNodes().stream()
-                        .filter(node -> !avoided.contains(node))
-                        .toList();
+        return uniform.allNodes();
     }
 
     @Override
