@@ -211,6 +211,8 @@ So the check needs a night whose first half holds the second cut, which came aft
 A last reader, who ran nothing, found that check **looser in total** than the old one, for good reason: it allows the third copy, whole blocks and the audit log. Its 800 bytes for a statement are generous against the documented 300 for a line.
 The same reader found `RowSinkTest` and the last change to `WriteOutcomesTest` **as strict**, and so is `SmallestNodes` without its query of `tpch`, compared with the tests that it replaced. That query had shown [a bug](bugs/sample-text-is-outside-the-nodes-memory.md), which has a test of its own.
 
+At 6f87bc74, `TroubledNodesTest` failed once. That was [a fault of the system](bugs/gateway-with-a-bad-disk-was-given-rows-to-write.md), which a statement's restarts had usually hidden.
+
 ## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 452, 425 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 454, 426 are fixed and 28 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -193,6 +193,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [While a gateway is down, dropping an older table frees no space](drop-frees-nothing-while-a-gateway-is-down.md) |  | **open** |
 | PROMISE | [A full disk under the sampled rows was a bus error, which failed the job for good](full-disk-under-sampled-rows-was-a-bus-error.md) | I2 | fixed |
 | PROMISE | [Files were collected that a gateway which was taken for down had just been told of](gateway-was-sent-more-than-a-round-knew.md) |  | fixed |
+| PROMISE | [A gateway whose disk was failing was still given rows to write](gateway-with-a-bad-disk-was-given-rows-to-write.md) |  | fixed |
 | PROMISE | [A pin that had lapsed claimed its collected files again, which were then called lost](lapsed-pin-came-back-to-life.md) |  | fixed |
 | PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
@@ -347,6 +348,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway that dies while it creates an Iceberg table leaves a folder that must be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | **open** |
 | PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
 | PROMISE | [After a gateway died in dropping a folder of Parquet, no table of that name could be made until a file was deleted by hand](dead-drop-left-a-marker-to-delete-by-hand.md) |  | fixed |
+| PROMISE | [A `DELETE` by equality is refused on an Iceberg table of Avro whose truncated partitions hold one value each](deletion-by-equality-from-avro-can-be-refused.md) |  | **open** |
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |

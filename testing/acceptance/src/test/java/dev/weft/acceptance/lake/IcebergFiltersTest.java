@@ -292,6 +292,28 @@ final class IcebergFiltersTest {
         checkChanges(table, "c >= 0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000000000, c < 150000000", "1500000000, c > 600000000", "10, c < -2147483645 OR c = 5"})
+    void anUnsoundTruncationDoesNotOverruleThePartitionOfTheColumnItself(int width, String condition) {
+        String table = create(
+                "PARQUET",
+                "truncate(c, %d)', 'c".formatted(width),
+                "integer",
+                List.of("5", "200000000", "700000000", "-7"));
+
+        checkChanges(table, condition);
+    }
+
+    @Test
+    @KnownBug(value = "deletion-by-equality-from-avro-can-be-refused", failsWith = "the deletion")
+    void aPartitionOfOneValueIsDeletedFromAvro() {
+        String table = create("AVRO", "truncate(c, 1)", "integer", List.of("5", "6"));
+
+        assertThat(catchThrowable(() -> sql.execute("DELETE FROM %s WHERE c = 5".formatted(table))))
+                .as("the deletion")
+                .isNull();
+    }
+
     /** Weft refuses to write such a number, so the partitions are written as another column's, and then declared to be its. */
     @ParameterizedTest
     @CsvSource({

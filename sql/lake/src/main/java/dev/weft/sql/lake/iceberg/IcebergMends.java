@@ -61,7 +61,7 @@ import org.apache.iceberg.types.Types;
 /** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
 public final class IcebergMends {
     /** At a greater width, Iceberg's truncation of an integer overflows, so its partitions say nothing of their rows. */
-    private static final int WIDEST_SOUND_TRUNCATION = 1 << 30;
+    static final int WIDEST_SOUND_TRUNCATION = 1 << 30;
 
     private IcebergMends() {}
 
@@ -136,7 +136,7 @@ public final class IcebergMends {
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
     public static Object partitionsOfIntegers(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return TruncationMends.widthOf(truncate) > WIDEST_SOUND_TRUNCATION || wrapsRound(truncate, condition)
+        return cannotProject(truncate, condition, condition.op() == Expression.Operation.LT)
                 ? null
                 : original.invoke(truncate, name, condition);
     }
@@ -147,15 +147,31 @@ public final class IcebergMends {
         return partitionsOfIntegers(original, truncate, name, condition);
     }
 
-    private static boolean wrapsRound(Object truncate, BoundPredicate<?> condition) {
+    /** The same faults would show that a whole partition matches. They can come from the number just below the bound. */
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.projectStrict")
+    public static Object wholePartitionsOfIntegers(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return cannotProject(truncate, condition, true) ? null : original.invoke(truncate, name, condition);
+    }
+
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.projectStrict")
+    public static Object wholePartitionsOfBigints(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return wholePartitionsOfIntegers(original, truncate, name, condition);
+    }
+
+    private static boolean cannotProject(Object truncate, BoundPredicate<?> condition, boolean fromBelowTheBound) {
+        int width = TruncationMends.widthOf(truncate);
+        if (width > WIDEST_SOUND_TRUNCATION) {
+            return true;
+        }
         if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
             return false;
         }
-        int width = TruncationMends.widthOf(truncate);
         var bound = (Number) condition.asLiteralPredicate().literal().value();
         long least = bound instanceof Integer ? Integer.MIN_VALUE : Long.MIN_VALUE;
-        return isBelowFirstPartition(
-                bound.longValue() - (condition.op() == Expression.Operation.LT ? 1 : 0), least, width);
+        return isBelowFirstPartition(bound.longValue(), least, width)
+                || (fromBelowTheBound && isBelowFirstPartition(bound.longValue() - 1, least, width));
     }
 
     @Mend("plugin/iceberg/PartitionTransforms.truncateInteger")

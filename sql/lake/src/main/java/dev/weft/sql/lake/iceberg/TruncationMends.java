@@ -82,7 +82,7 @@ public final class TruncationMends {
             for (long least :
                     wide ? List.of(Long.MIN_VALUE, (long) Integer.MIN_VALUE) : List.of((long) Integer.MIN_VALUE)) {
                 int excess = Math.floorMod(least, width);
-                if (excess != 0) {
+                if (excess != 0 && width <= IcebergMends.WIDEST_SOUND_TRUNCATION) {
                     long value = least == Integer.MIN_VALUE ? (int) (least - excess) : least - excess;
                     long greatest = least + (width - excess - 1);
                     // An answer can change only at a number that the condition names.
