@@ -267,6 +267,10 @@ The disks grew by 0.91 MB a minute, which appends and the audit log explain. Tha
 **The heap has since been held level,** and [the bug's file](bugs/resident-memory-creeps-through-a-night.md) has two shorter nights with that change. One of them had no faults, so that we could watch **a worker**. Its heap found its size in the first ten minutes.
 In the three quarters of an hour, the medians of its resident memory were 1,320, 1,383 and 1,395 MB, so it gained 0.8 MB a minute at the end. About half of that was compiled code and classes. Its threads stayed between 119 and 127 after the first minute, and its open files between 301 and 312.
 
+**A third whole night failed on one check.** [It ran](../docs/results/20270106T071856-night-a84f818.json) on a84f818c with the same seed, and each cluster had four cores to itself. The medians of gateway 0's resident memory in the four half hours were 1,608, 1,621, 1,625 and 1,702 MB,
+which counts as 1.3 MB a minute. Those of gateway 2 were 1,583, 1,718, 1,773 and 1,658. Their sum grew by only 21 MB from the second to the last, which fits the job's share moving between them, but we did not measure that share in this run, and the verdict stands.
+Threads, open files and disks passed. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 95,807, and none of 14,437 checked answers was wrong.
+
 ## What the fixes cost
 
 ad0d0f4c and a77b0936 ran in turn, three times each, on eight cores of an otherwise idle AMD EPYC. Both benchmarks were shorter than their defaults, and `desk` had a smaller table.

@@ -42,6 +42,7 @@ A fix does not repair what its bug had already stored. [The page on upgrading](.
 The main benchmark became 12% slower, and the analysts' job 15%; we have not found out why, and did not measure again after the last fixes. Stored data and the protocols have new versions, so all nodes upgrade together, and there is no way back but a backup.
 Several states that used to go on and risk data now stop and wait for an operator. [The same page](../docs/upgrading.md#what-the-fixes-cost) lists every cost.
 
-## What was never run
+## What was never shown
 
+The night of two hours [has not passed](testing.md#a-long-night). In the last one the weights and all answers were right through 29 faults, but one gateway's memory grew by more than is allowed.
 The fixed system has run on one machine only, with up to 28 nodes as separate processes. Nothing has run on 1,000 machines or on the cluster of the brief, and the suite has not run whole on two cores.

@@ -6,7 +6,7 @@
 - **Found by:** a tester of the fixes, on eeb2cf78
 - **Reproduction:** none
 - **Test:** `IcebergFiltersTest.aPartitionOfOneValueIsDeletedFromAvro`
-- **Known issue:** On an Iceberg table of Avro that is partitioned by `truncate(c, 1)`, `DELETE ... WHERE c = 5` fails, and deletes nothing. Write `c + 0 = 5`, or partition by `c` itself.
+- **Known issue:** On an Iceberg table of Avro that is partitioned by `truncate(c, 1)`, `DELETE ... WHERE c = 5` fails, and deletes nothing. Partition such a table by `c` itself.
 
 **How it showed.** It failed with "Cannot delete file where some, but not all, rows match", as it does at ad0d0f4c.
 

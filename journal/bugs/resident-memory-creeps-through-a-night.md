@@ -27,7 +27,7 @@
 - Malloc maps each block of 4 MB or more by itself, and is not asked for huge pages. Model blocks do not come from it, and keep theirs.
 - The code cache of a small node is in one piece, so that optimized code can take the room of the code that it replaces. We did not measure what this saves.
 
-We ran two shorter nights with the seed 105146, both at once on four cores that tests also used. Neither had quite the final flags, and **no night of two hours has been run with this change**. The figures are medians of each quarter of an hour, in MB.
+We ran two shorter nights with the seed 105146, both at once on four cores that tests also used. Neither had quite the final flags. The figures are medians of each quarter of an hour, in MB.
 
 | Run | Node | Resident memory | The heap's part, after the fifth minute |
 |---|---|---|---|
@@ -40,6 +40,7 @@ We ran two shorter nights with the seed 105146, both at once on four cores that 
 So the heap is flat. What remains is compiled code, which alone takes most of the night's allowance, and the job's share, which rose from 55 to 115 MB on gateway 2 in the first run. The night may therefore still fail.
 The run without faults went on to its end at 55 minutes, and **failed**, with 765 and 525 kB a minute. It compared earlier quarters than a night of two hours does, in which more code is compiled.
 The run with faults ended at 85 minutes, and **failed** too. Gateway 0 lost 658 kB a minute and gateway 2 gained 2,357, with level heaps: the job's memory had gone from about 55 MB on each to none on the one and 185 on the other.
+[A whole night with the final flags](../testing.md#a-long-night) **failed** in the same way: one gateway gained 1,347 kB a minute, and the other lost 1,003.
 We did not see `SteadyHeapTest` fail with the fix taken out, but its cases that switch the rule off show the heap growing.
 
 An earlier attempt collected every three minutes from the start, and gave back all but twice the live data. Memory grew all the same, and on starved cores that pause took 2.5 s, deposed the leading gateway, and failed `PromisesTest`.
