@@ -15,3 +15,5 @@ The test's scan had two parts for three nodes, so that one of the statement's re
 **Fix.** The selector itself is told to give the gateway only what no other node can do, in place of the filters around it. The test gained a statement with three parts, with which it failed without the fix. Nothing else in it changed.
 
 **Cost.** Such a gateway's own copies are read from the other holders.
+
+**Second look.** Through a gateway whose disk was failing, on three nodes, on two, on one and with a dedicated gateway, scans, joins, bucketed tables, system tables, information_schema and models' tables answered as they did before the fault, and no statement was left without a node. Writes, loads, training and predictions succeeded wherever two sound nodes remained. With fewer, writes of rows and loads were refused with the name of the failing machine, and on two nodes a TRAIN had not ended when it was given up after 25 seconds.

@@ -17,3 +17,4 @@
 
 **Second look.** A tester ran random filters, deletions, updates and compactions on about 150 tables in all three formats, with every kind of partitioning, and found no wrong row at widths up to 2^30, nor where Weft had written under a wider truncation alone. Two faults remained above that width: where the column was also partitioned by itself, a deletion took rows that did not match, and filters missed ordinary integers whose partition had overflowed to that of the lowest ones.
 Both are mended: neither such a width nor a bound near the least number now shows that a whole partition matches, and no partition of such a width counts as wrapped. That tester's two scripts hold.
+A third reader found that change sound, but saw that the fix had also stopped `IS NULL` from skipping partitions, although Trino does not test its rows again. That is mended, and the first test has it.

@@ -288,8 +288,10 @@ final class IcebergFiltersTest {
     void aVeryWideTruncationOfIntegersHidesNoRow() {
         String table = create("AVRO", "truncate(c, 2000000000)", "integer", List.of("5", "200000000", "-7", "NULL"));
 
-        checkReads(table, "c = 200000000", "c > 150000000", "c IN (5, 200000000)", "c < 0");
+        checkReads(
+                table, "c = 200000000", "c > 150000000", "c IN (5, 200000000)", "c < 0", "c IS NULL", "c IS NOT NULL");
         checkChanges(table, "c >= 0");
+        checkChanges(table, "c IS NULL");
     }
 
     @ParameterizedTest

@@ -163,7 +163,8 @@ public final class IcebergMends {
     private static boolean cannotProject(Object truncate, BoundPredicate<?> condition, boolean fromBelowTheBound) {
         int width = TruncationMends.widthOf(truncate);
         if (width > WIDEST_SOUND_TRUNCATION) {
-            return true;
+            // NULL has its own partition at any width, and Trino relies on that.
+            return !condition.isUnaryPredicate();
         }
         if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
             return false;
