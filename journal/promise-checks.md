@@ -226,7 +226,7 @@ and JDBC then tried again until the limit had passed: seven later statements tha
 
 ## After the last batch of fixes
 
-Further testers each read some of the fixes, and tried to break them on real processes; each bug's file says what they tried. They found no fix that had made an answer wrong, but eleven older bugs beside them, and a new test that [failed in one run of three](testing.md#changes-to-fault-tests).
+Further testers each read some of the fixes, and tried to break them on real processes; each bug's file says what they tried. They found fourteen older bugs beside the fixes, [one fix that had made an answer wrong](bugs/very-wide-truncation-hid-rows.md) and is mended, and a new test that [failed in one run of three](testing.md#changes-to-fault-tests).
 Another checked the promises again on 40f4a1bb, one cluster at a time on six cores. Each seed was new and ran once.
 
 | Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
@@ -238,3 +238,4 @@ Another checked the promises again on 40f4a1bb, one cluster at a time on six cor
 | The extended checker, guarded, 4 nodes, 110 s | 881545 | 7: six short losses of the majority, a cut link | 1,178, of which 906 confirmed | **[One listing was empty](bugs/listing-of-one-table-was-empty-in-an-outage.md)**, and all else held | Not timed |
 
 Three things were seen and not traced: the wait for a read during the attack; 13 statements of visitors that failed then only after two minutes of retries; and an "unexpected state" that a stage of the engine logged during a recovery, with no effect that a rule saw.
+Another tester sent 38 listings at once through a gateway without a majority, on overloaded cores, and 13 had no answer within the 40 s of P95. That was not traced either, and has no test.

@@ -5,20 +5,20 @@ After ad0d0f4c we added no feature and did no work on speed. An outside check ha
 
 | Class | Fixed | Open |
 |---|--:|--:|
-| Confirmed data lost | 76 | 4 |
-| A wrong answer | 125 | 2 |
+| Confirmed data lost | 77 | 4 |
+| A wrong answer | 125 | 3 |
 | A security hole | 24 | 0 |
 | A node that ends, or grows without a bound | 26 | 0 |
 | Something that never ends | 42 | 3 |
-| Any other broken promise | 131 | 17 |
-| **All** | **424** | **26** |
+| Any other broken promise | 132 | 18 |
+| **All** | **426** | **28** |
 
 Each fix has a test, and someone who did not write it has looked for a way to break it, though often only by reading. Some thirty files say that a test of theirs was not run without the fix.
 
 ## The search had not run dry
 
-Every fresh search found something, the last one too. In their last hour and a half, testers found over forty bugs, and among them was a plain `DELETE` that took the wrong rows of an Iceberg table.
-Those are fixed, but **there are surely more.** They lay mostly in what we take from Trino and Iceberg, and needed no fault. Of these parts, attached catalogs are the least explored: the last testers tried neither S3 nor a catalog service.
+Every fresh search found something, the last one too. In the last two hours, testers and the suite found about fifty bugs, and among them was a plain `DELETE` that took the wrong rows of an Iceberg table.
+All but three of those are fixed, but **there are surely more.** They lay mostly in what we take from Trino and Iceberg, and needed no fault. Of these parts, attached catalogs are the least explored: the last testers tried neither S3 nor a catalog service.
 In the same time no kill, pause, cut or lost disk cost confirmed data that the promises cover, and three kinds of answer were silently short around a fault. Those are fixed too.
 
 ## What can still lose data or give a wrong answer
@@ -31,8 +31,9 @@ In the same time no kill, pause, cut or lost disk cost confirmed data that the p
 | [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed where the catalog lists that table. Otherwise a search for orphans cannot know. **For a drop there is a fix left to try,** which we judged too risky to make last |
 | [CSV without a header](bugs/csv-cannot-show-that-it-has-a-header.md) | The same bytes can mean either. The doubt was narrowed to first rows of plain words |
 | [A service's table that is attached by its folder](bugs/folder-shows-a-version-that-its-service-never-committed.md) | The folder does not show whether its last version was committed. The only cure is to refuse all such tables |
+| [A listing of all columns beside an unreadable Iceberg table](bugs/columns-of-a-schema-leave-out-an-unreadable-table.md) | Fixed for a listing that names the table. **A fix for the rest is left to try,** but one damaged table would then stop every tool's listing |
 
-The other twenty cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
+The other 21 cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
 One is an outside reproduction that we left on purpose: [a gateway that restarts while another is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md) waits, since it might have an old disk.
 
 A fix does not repair what its bug had already stored. [The page on upgrading](../docs/upgrading.md) says which tables to check, and which models to create again.
