@@ -239,3 +239,10 @@ Another checked the promises again on 40f4a1bb, one cluster at a time on six cor
 
 Three things were seen and not traced: the wait for a read during the attack; 13 statements of visitors that failed then only after two minutes of retries; and an "unexpected state" that a stage of the engine logged during a recovery, with no effect that a rule saw.
 Another tester sent 38 listings at once through a gateway without a majority, on overloaded cores, and 13 had no answer within the 40 s of P95. That was not traced either, and has no test.
+
+### The reproductions, and the suite
+
+All 162 reproductions ran once on the code of 9cd47028, 13 at a time; only mends of Iceberg's truncated partitions came later. 160 held, none was undecided, and H4, [a restart while a gateway is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md), is broken.
+F6 was reported broken too, by our mistake: it reads a guide, and had been started outside the project's folder. Started inside, it held.
+
+The suite failed in two places on 6f87bc74, on 24 busy cores. One was [the store's simulation](testing.md#changes-to-fault-tests), and the other [a fault of the system](bugs/gateway-with-a-bad-disk-was-given-rows-to-write.md).
