@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 454, 426 are fixed and 28 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 454, 427 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -312,7 +312,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [A bloom filter hid the rows of a widened column, and -0.0](bloom-filter-hid-rows.md) |  | fixed |
 | WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
-| WRONG | [A listing of many Iceberg tables' columns leaves out one that cannot be read, without an error](columns-of-a-schema-leave-out-an-unreadable-table.md) |  | **open** |
+| WRONG | [A listing of many attached tables' columns left out one that could not be read, without an error](columns-of-a-schema-leave-out-an-unreadable-table.md) |  | fixed |
 | WRONG | [A load of CSV into a new table cannot always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | **open** |
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |

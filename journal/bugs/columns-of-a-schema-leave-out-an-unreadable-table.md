@@ -1,18 +1,18 @@
-# A listing of many Iceberg tables' columns leaves out one that cannot be read, without an error
+# A listing of many attached tables' columns left out one that could not be read, without an error
 
 - **Area:** files
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the fixes, on 682e0b5f
 - **Reproduction:** none
-- **Test:** `IcebergFiltersTest.norDoesAListingOfAllColumns`
-- **Known issue:** A listing of the columns of a whole attached Iceberg catalog leaves out any table whose description cannot be read just then, and only the gateway's log says so. `SHOW TABLES` still has that table, and a listing that names it gives the error.
+- **Test:** `IcebergFiltersTest.norDoesAListingOfManyTables`, `IcebergFiltersTest.norDoesAListingOfAFolderOfParquet`
 
-**How it showed.** It is what [the fix for listings of one table](listing-of-one-table-was-empty-in-an-outage.md) left.
+**How it showed.** It is what [the fix for listings of one table](listing-of-one-table-was-empty-in-an-outage.md) left. While an Iceberg table's description was damaged, `SHOW TABLES` had the table, and `information_schema.columns` had none of its columns.
+A folder of Parquet did the same, and `system.metadata.table_comments` showed no comment for such a table. All four cases of the tests failed before the fix.
 
-**Cause.** Trino's connector takes any failure to load a table in such a listing to mean that the table is just being dropped.
+**Cause.** Trino's connectors take any failure to load a table in such a listing to mean that the table is just being dropped.
 
-**Fix.** None was tried. The listing could load again each table that it has left out, and fail with that. But one damaged table would then keep every user's tool from listing any columns, since JDBC asks across all catalogs.
-A warning with the answer would be better, and the connector has no way to send one.
+**Fix.** `ListingMends` compares each listing with the names of the tables that the user may see, and asks by name for each one that is missing or has no comment. That gives the table, or shows that it is gone, or fails the listing with the reason.
 
-**Cost.** None.
+**Cost.** One table that cannot be read now fails every listing of columns or comments that includes it, for all who may see it. That takes in a tool that lists all catalogs' columns through JDBC, and the shell's completion of names in that catalog.
+The error names the table, and a listing that leaves it out by schema or name still works. A listing can also fail once while such a table is being dropped. Each of these listings asks for the tables' names a second time.

@@ -15,4 +15,4 @@
 
 **Cost.** Such a listing fails for an attached table that cannot be read, or that is dropped at that very moment. It also fails by the name of a model's table while that model's files are out of reach, even for a user who may not see the model.
 
-**Second look.** With two of three gateways paused, 38 listings were sent at once, of which 13 had no answer within 40 s and none of the others was silently short, where four had been empty on the build before; the test's two listings were empty there too. Some 60 present, missing and odd names gave the same answers as before, except for attached tables that cannot be read, which now also fail a listing of columns whose LIKE matches them, and which a listing of the columns of a whole schema [still leaves out silently](columns-of-a-schema-leave-out-an-unreadable-table.md). On one run with a model's manifest out of reach, listings by the name of one of its tables failed even for a user who cannot see the model; they told her nothing that a SELECT does not.
+**Second look.** With two of three gateways paused, 38 listings were sent at once, of which 13 had no answer within 40 s and none of the others was silently short, where four had been empty on the build before; the test's two listings were empty there too. Some 60 present, missing and odd names gave the same answers as before, except for attached tables that cannot be read, which now also fail a listing of columns whose LIKE matches them, and which a listing of the columns of a whole schema [then still left out silently](columns-of-a-schema-leave-out-an-unreadable-table.md). On one run with a model's manifest out of reach, listings by the name of one of its tables failed even for a user who cannot see the model; they told her nothing that a SELECT does not.

@@ -78,12 +78,32 @@ final class IcebergFiltersTest {
         checkFailsWhileDamaged(table, query + "'" + table + "'");
     }
 
-    @Test
-    @KnownBug(value = "columns-of-a-schema-leave-out-an-unreadable-table", failsWith = "the listing's error")
-    void norDoesAListingOfAllColumns() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "information_schema.columns WHERE table_schema = 'main'",
+                "system.jdbc.columns WHERE table_cat = 'ice'",
+                "system.metadata.table_comments WHERE catalog_name = 'ice'"
+            })
+    void norDoesAListingOfManyTables(String listing) throws IOException {
         String table = create("PARQUET", null, "integer", List.of("1"));
 
-        checkFailsWhileDamaged(table, "SELECT * FROM information_schema.columns WHERE table_schema = 'main'");
+        checkFailsWhileDamaged(table, "SELECT * FROM " + listing);
+
+        assertThat(sql.rows("SELECT * FROM " + listing)).anyMatch(row -> row.contains(table));
+    }
+
+    @Test
+    void norDoesAListingOfAFolderOfParquet(@TempDir Path folder) throws IOException {
+        sql.execute("CREATE CATALOG plain USING parquet WITH (location = 'file://%s')".formatted(folder));
+        sql.execute("CREATE TABLE plain.main.sound AS SELECT 1 AS id");
+        Files.writeString(Files.createDirectory(folder.resolve("broken")).resolve("part.parquet"), "damaged");
+        String columns = "SELECT column_name FROM plain.information_schema.columns WHERE table_schema = 'main'";
+
+        assertThat(catchThrowable(() -> sql.rows(columns)))
+                .as("the listing's error")
+                .hasMessageContaining("broken");
+        assertThat(sql.column(columns + " AND table_name = 'sound'")).containsExactly("id");
     }
 
     private static void checkFailsWhileDamaged(String table, String listing) throws IOException {

@@ -3,12 +3,25 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.StandardErrorCode.UNSUPPORTED_TABLE_TYPE;
 
 import dev.weft.sql.spi.Mend;
+import io.trino.Session;
+import io.trino.metadata.MetadataManager;
+import io.trino.metadata.QualifiedObjectName;
+import io.trino.metadata.QualifiedTablePrefix;
 import io.trino.spi.ErrorType;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.RelationCommentMetadata;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.TableColumnsMetadata;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
 
-/** A listing that names one table takes any failure to look it up, even an outage of the catalog, to mean that there is no such table. */
+/** A listing takes any failure to look a table up, even an outage of the catalog, to mean that there is no such table. */
 public final class ListingMends {
     private ListingMends() {}
 
@@ -18,6 +31,64 @@ public final class ListingMends {
             throw failure;
         }
         original.invoke(failure, name);
+    }
+
+    /** Connectors leave out a table that they cannot describe. Each such table is asked for by its name, which tells why. */
+    @Mend("metadata/MetadataManager.listTableColumns")
+    @SuppressWarnings("unchecked")
+    public static List<TableColumnsMetadata> columns(
+            MethodHandle original,
+            MetadataManager metadata,
+            Session session,
+            QualifiedTablePrefix prefix,
+            UnaryOperator<Set<SchemaTableName>> visible)
+            throws Throwable {
+        var tables = new ArrayList<>((List<TableColumnsMetadata>) original.invoke(metadata, session, prefix, visible));
+        if (prefix.getTableName().isEmpty()) {
+            Set<SchemaTableName> leftOut = new HashSet<>();
+            metadata.listTables(session, prefix).forEach(name -> leftOut.add(name.asSchemaTableName()));
+            tables.forEach(table -> leftOut.remove(table.getTable()));
+            for (SchemaTableName name : visible.apply(leftOut)) {
+                var one = new QualifiedTablePrefix(prefix.getCatalogName(), name.getSchemaName(), name.getTableName());
+                tables.addAll(metadata.listTableColumns(session, one, visible));
+            }
+        }
+        return tables;
+    }
+
+    /** Connectors show no comment for a table that they cannot describe, so each table without one is asked again. */
+    @Mend("metadata/MetadataManager.listRelationComments")
+    @SuppressWarnings("unchecked")
+    public static List<RelationCommentMetadata> comments(
+            MethodHandle original,
+            MetadataManager metadata,
+            Session session,
+            String catalog,
+            Optional<String> schema,
+            UnaryOperator<Set<SchemaTableName>> visible)
+            throws Throwable {
+        return ((List<RelationCommentMetadata>) original.invoke(metadata, session, catalog, schema, visible))
+                .stream()
+                        .map(listed -> listed.comment().isPresent() || listed.tableRedirected()
+                                ? listed
+                                : lookUpComment(metadata, session, catalog, listed.name()))
+                        .toList();
+    }
+
+    private static RelationCommentMetadata lookUpComment(
+            MetadataManager metadata, Session session, String catalog, SchemaTableName name) {
+        Optional<String> comment = Optional.empty();
+        try {
+            comment = metadata.getTableHandle(
+                            session, new QualifiedObjectName(catalog, name.getSchemaName(), name.getTableName()))
+                    .flatMap(table ->
+                            metadata.getTableMetadata(session, table).metadata().getComment());
+        } catch (RuntimeException e) {
+            if (!showsNoTable(e)) {
+                throw e;
+            }
+        }
+        return RelationCommentMetadata.forRelation(name, comment);
     }
 
     /** The caller swallows every unchecked exception, so the failure passes it in a checked one. */
