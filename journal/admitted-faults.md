@@ -52,7 +52,7 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 | 43 | Keys, damaged catalogs, old connectors and one statement's list of files grow without a bound | Fixed, with limits | [Connectors are shut down](bugs/each-new-key-leaked-a-connector.md). Keys are the model's data, and only an operator may delete a damaged catalog. The list of files has no bound but the heap's guard, which we have not tried on it |
 | 44 | A command waits for ever if only its own connection is dropped, and JDBC tries for two minutes | Limit | A command is promised to give up on a silent gateway, and to wait for one that answers. The driver is Trino's |
 | 45 | A far-off clock hid a node's memory | Fixed | [Details](bugs/far-off-clock-hid-a-nodes-memory.md) |
-| 46 | A gateway that dies in `CREATE TABLE AS` leaves an Iceberg folder | Open | [Details](bugs/dead-creation-blocks-its-iceberg-folder.md) |
+| 46 | A gateway that dies in `CREATE TABLE AS` leaves an Iceberg folder | Fixed | [Details](bugs/dead-creation-blocks-its-iceberg-folder.md) |
 | 47 | Each change of shares sends the whole layout, and 1,000 nodes were never run | Limit | The README says the second. The first costs only time |
 | 48 | Without a majority, a changed password could see and kill queries | Fixed, with a limit | [Details](bugs/unchecked-password-could-kill-queries.md). It still reads `system.jobs`, which is promised to answer then |
 | 49 | A password in a malformed or nested statement was recorded | Fixed | [A statement](bugs/malformed-statement-recorded-its-secret.md), [a call](bugs/malformed-command-in-a-call-kept-its-secret.md) |

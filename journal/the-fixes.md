@@ -28,7 +28,7 @@ In the same time no kill, pause, cut or lost disk cost confirmed data that the p
 | [A gateway that is resumed from a snapshot of its memory](bugs/gateway-resumed-from-memory-forgets-commits.md) | The gateways cannot tell it from a pause. A worker that saw the change shows it up; a narrower gap is possible, and was not built |
 | [A recovery from an old or damaged disk](bugs/recovery-from-an-old-disk-names-deleted-files.md) | To be ready for it, no file could ever be deleted. A recovery now prefers a whole catalog |
 | [Disks that were replaced in turn, and return together](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md) | The only copies are then on folders that no node runs. The cluster names those, and takes the files back from any one |
-| [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed where the catalog lists that table. Otherwise a search for orphans cannot know. **For a drop there is a fix left to try,** which we judged too risky to make last |
+| [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed for a drop, and where the catalog lists that table. Otherwise a search for orphans cannot know |
 | [CSV without a header](bugs/csv-cannot-show-that-it-has-a-header.md) | The same bytes can mean either. The doubt was narrowed to first rows of plain words |
 | [A service's table that is attached by its folder](bugs/folder-shows-a-version-that-its-service-never-committed.md) | The folder does not show whether its last version was committed. The only cure is to refuse all such tables |
 | [A listing of all columns beside an unreadable Iceberg table](bugs/columns-of-a-schema-leave-out-an-unreadable-table.md) | Fixed for a listing that names the table. **A fix for the rest is left to try,** but one damaged table would then stop every tool's listing |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 454, 427 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 455, 429 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -276,6 +276,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
 | LOSS | [A deletion from a large Avro file took other rows](deletion-from-a-large-avro-file-took-other-rows.md) |  | fixed |
+| LOSS | [A drop deleted the data of another Iceberg table in the same folder, if the catalog did not list that table](drop-deleted-the-data-of-an-unlisted-lodger.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
 | LOSS | [Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | fixed |
 | LOSS | [A drop or a search for orphans deleted the data of another Iceberg table in the same folder, if that one kept its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | fixed |
@@ -290,7 +291,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A DELETE of a range also deleted the Iceberg partition of NULL](iceberg-delete-took-the-partition-of-null.md) |  | fixed |
 | LOSS | [Infinity in an Iceberg partition column was stored as zero](iceberg-partition-of-infinity-became-zero.md) |  | fixed |
 | LOSS | [A request of a drop that reached S3 only after the drop had ended deleted a file of the next table of that name](late-deletion-strikes-the-next-table.md) |  | fixed |
-| LOSS | [A drop or a search for orphans deletes the data of another Iceberg table in the same folder, if the catalog does not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | **open** |
+| LOSS | [A search for orphans deletes the data of another Iceberg table in the same folder, if the catalog does not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | **open** |
 | LOSS | [A search for orphans deleted the data files of another Iceberg table below its folder data](nested-table-lost-its-data-files.md) |  | fixed |
 | LOSS | [A commit that was paused before its last step landed on the next Iceberg table of that name](paused-commit-landed-on-the-next-table.md) |  | fixed |
 | LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
@@ -345,7 +346,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
 | PROMISE | [A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped](dead-change-blocks-an-iceberg-tables-name.md) |  | **open** |
-| PROMISE | [A gateway that dies while it creates an Iceberg table leaves a folder that must be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | **open** |
+| PROMISE | [A gateway that died while it created an Iceberg table left a folder that had to be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | fixed |
 | PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
 | PROMISE | [After a gateway died in dropping a folder of Parquet, no table of that name could be made until a file was deleted by hand](dead-drop-left-a-marker-to-delete-by-hand.md) |  | fixed |
 | PROMISE | [A `DELETE` by equality is refused on an Iceberg table of Avro whose truncated partitions hold one value each](deletion-by-equality-from-avro-can-be-refused.md) |  | **open** |

@@ -1,18 +1,16 @@
-# A gateway that dies while it creates an Iceberg table leaves a folder that must be deleted by hand
+# A gateway that died while it created an Iceberg table left a folder that had to be deleted by hand
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `OtherPeoplesFilesTest.aCreationWhoseGatewayDiedLeavesItsFolderFreeForTheNext`
-- **Known issue:** If a gateway dies during `CREATE TABLE AS` in an attached Iceberg folder, no table is made and nothing is lost, but the statement is refused from then on. Delete the folder that the error names.
+- **Test:** `OtherPeoplesFilesTest.aCreationWhoseGatewayDiedLeavesItsFolderFreeForTheNext`, `AttachedCatalogsTest.aCopyWhoseGatewayDiesLeavesNoTableAndCanBeMadeAgain`
 
-**How it showed.** The documents admitted it, and `AttachedCatalogsTest` has always deleted the folder after it killed the gateway. The test puts such a file there, and the creation is refused.
+**How it showed.** The documents admitted it, and `AttachedCatalogsTest` always deleted the folder after it had killed the gateway. The first test puts such a file there, and the creation was refused.
 
-**Cause.** A table is created only in a folder that holds no file, since its drop deletes all that are named as Iceberg's writers name theirs.
+**Cause.** A table was created only in a folder that held no file, since its drop deleted all that are named as Iceberg's writers name theirs.
 
-**Fix.** None was built. The names alone are no proof, as they may be the data of a table that [keeps its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) or has lost them, and a drop would then destroy it.
-A creation would have to mark its files as unfinished first, as it does in a folder of Parquet, and a later one would have to be safe from a gateway that was only paused.
+**Fix.** [A drop now spares them](drop-deleted-the-data-of-an-unlisted-lodger.md), so a table may be made among such files, unless a listed table writes there or cannot be read. They may still be the data of a table that keeps its versions elsewhere, or has lost them. So the creation first puts the empty file `metadata/.found-other-files` there, and `remove_orphan_files` is refused while that exists, also through a catalog service. The file outlives a replacement and a drop. The error says what deleting it risks.
 
-**Cost.** None.
+**Cost.** The dead statement's files stay beside the new table, where a program that ignores Iceberg's metadata and reads every file would meet them. To have them removed, someone must delete the empty file. A creation that begins while a rival writes puts it there too. A creation among leftovers reads the current version of every table in the catalog.

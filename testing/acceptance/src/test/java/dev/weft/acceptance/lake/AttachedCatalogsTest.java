@@ -267,15 +267,15 @@ final class AttachedCatalogsTest {
                 () -> cluster.nodes().stream().noneMatch(node -> hasOpen(node, folder)));
 
         assertThat(sql.column("SHOW TABLES FROM %s.main".formatted(catalog))).doesNotContain("orphan");
-        if (catalog.startsWith("iceberg")) {
-            fails(statement, "if a failed statement left those files, delete the folder");
-            Command.run("rm", "-r", folder.toString()).orThrow();
-        }
         sql.execute(statement);
 
         List<Object> expected = sql.rows(ORDERS + "(" + MANY_ORDERS + ")").getFirst();
         assertThat(otherGateway.rows(ORDERS + table)).containsExactly(expected);
-        assertThat(duckDb(ORDERS + dataFiles(catalog, "orphan"))).isEqualTo(expected.toString());
+        // The files of the dead statement stay beside an Iceberg table, so another program reads those that it names.
+        String files = catalog.startsWith("iceberg")
+                ? "read_parquet(%s)".formatted(sql.column("SELECT DISTINCT '''' || \"$path\" || '''' FROM " + table))
+                : dataFiles(catalog, "orphan");
+        assertThat(duckDb(ORDERS + files)).isEqualTo(expected.toString());
     }
 
     @Test

@@ -292,8 +292,10 @@ final class OtherPeoplesFilesTest {
             }
             lake.refuses("INSERT INTO t (x) VALUES 2", "was copied or moved");
 
+            // The copy names none of the files in its folder, so only its versions go.
             lake.execute("DROP TABLE t");
-            assertThat(lake.files()).isEqualTo(original);
+            both.keySet().removeAll(Set.of("t/metadata/v1.metadata.json", "t/metadata/version-hint.text"));
+            assertThat(lake.files()).isEqualTo(both).containsAllEntriesOf(original);
             assertThat(lake.session().column("SELECT x FROM original")).containsExactly(1);
         }
     }
@@ -383,6 +385,11 @@ final class OtherPeoplesFilesTest {
 
             assertThatThrownBy(slow::join).hasMessageContaining("conflicting files");
             assertThat(lake.session().column("SELECT p FROM t WHERE x = 1")).containsExactly(2);
+
+            // What the refused write has left keeps no table from taking the name.
+            lake.execute("DROP TABLE t");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }
 
@@ -454,12 +461,29 @@ final class OtherPeoplesFilesTest {
                 second.release();
                 drop.join();
             }
+            if (race.equals("iceberg after")) {
+                // Weft's drop has spared the files, but another program's takes the whole folder.
+                Command.run("rm", "-r", lake.folder() + "/t").orThrow();
+            }
             relay.release();
 
             assertThatThrownBy(create::join).hasMessageMatching("(?s).*(dropped|Another statement created).*");
             second.release();
             drop.join();
             assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    @Test
+    void aCreationOfAnIcebergTableOutlivesARivalThatIsMadeAndDropped() throws IOException {
+        try (var lake = Warehouse.attach("rivalled", "iceberg", "s3")) {
+            var create = heldAt(relay, "PUT \\S*v1.metadata.json", lake, "CREATE TABLE #.t AS SELECT 2 x");
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("DROP TABLE t");
+            relay.release();
+
+            create.join();
+            assertThat(lake.session().column("TABLE t")).containsExactly(2);
         }
     }
 
@@ -950,20 +974,78 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    /** The lodger's versions lie in a hidden folder during the drop, and so outside the catalog. */
     @Test
-    @KnownBug(value = "lodger-outside-the-catalog-is-not-seen", failsWith = "the lodger's data")
-    void norIsThatOfALodgerOutsideTheCatalog() throws IOException {
-        try (var lake = Warehouse.attach("unlisted", "iceberg", "s3");
-                var lodger = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+    void aDropSparesTheDataOfALodgerOutsideTheCatalog() throws IOException {
+        try (var lake = Warehouse.attach("unlisted", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t (x integer)");
-            createLodger(lake);
-            lake.execute(lodger.attachment("lodger_unlisted", keys(s3.endpoint())));
-            lake.execute("INSERT INTO lodger_unlisted.main.t VALUES 2");
-            Path data = filesIn(lake.folder().resolve("t/data")).getFirst();
-            Files.move(lake.folder().resolve("aside"), lake.folder().resolve("_aside"));
+            Path data = writeAsUnlistedLodger(lake);
             lake.execute("DROP TABLE t");
             assertThat(data).as("the lodger's data").exists();
+            assertThat(filesIn(lake.folder().resolve("t"))).containsExactly(data);
+
+            for (String creation : List.of("CREATE", "CREATE OR REPLACE")) {
+                lake.execute(creation + " TABLE t AS SELECT 1 x");
+                lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "may be another table's data");
+            }
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v2.metadata.json"))) {
+                lake.execute(service.attachment("successor", keys(s3.endpoint())));
+                lake.refuses("ALTER TABLE successor.main.t EXECUTE remove_orphan_files", "may be another table's data");
+            }
+            lake.execute("DROP TABLE t");
+            assertThat(filesIn(lake.folder().resolve("t/data"))).containsExactly(data);
+
+            Files.move(lake.folder().resolve("_aside"), lake.folder().resolve("aside"));
+            lake.refuses("CREATE TABLE t AS SELECT 1 x", "aside writes there too");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "lodger-outside-the-catalog-is-not-seen", failsWith = "the lodger's data")
+    void soDoesASearchForOrphans() throws IOException {
+        try (var lake = Warehouse.attach("unseen", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t (x integer)");
+            Path data = writeAsUnlistedLodger(lake);
+            lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
+            assertThat(data).as("the lodger's data").exists();
+        }
+    }
+
+    /** Old statistics and deletion vectors are named by no snapshot that is left. */
+    @Test
+    void aDropTakesTheFilesThatOnlyEarlierVersionsKnow() throws IOException {
+        try (var lake = Warehouse.attach("aged", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t WITH (format_version = 3) AS SELECT x FROM UNNEST(sequence(1, 9)) u (x)");
+            lake.execute("ANALYZE t");
+            lake.execute("DELETE FROM t WHERE x % 9 = 1");
+            lake.execute("UPDATE t SET x = 0 WHERE x % 9 = 2");
+            lake.execute("ALTER TABLE t EXECUTE optimize");
+            lake.execute("INSERT INTO t VALUES 10");
+            age(lake);
+            lake.execute("ALTER TABLE t EXECUTE expire_snapshots");
+            assertThat(lake.session().rows("TABLE \"t$snapshots\"")).hasSize(1);
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEmpty();
+        }
+    }
+
+    /** Returns the file, old enough for an orphan, of a table in the folder t whose versions lie in a hidden folder. */
+    private static Path writeAsUnlistedLodger(Warehouse lake) throws IOException {
+        try (var lodger = new OneTableGlue(lake.location() + "/aside/metadata/v1.metadata.json")) {
+            createLodger(lake);
+            lake.execute(lodger.attachment(lake.name() + "_lodger", keys(s3.endpoint())));
+            lake.execute("INSERT INTO %s_lodger.main.t VALUES 2".formatted(lake.name()));
+        }
+        Files.move(lake.folder().resolve("aside"), lake.folder().resolve("_aside"));
+        return Files.setLastModifiedTime(
+                filesIn(lake.folder().resolve("t/data")).getFirst(), FileTime.fromMillis(0));
+    }
+
+    /** Makes the snapshots of the table t old enough to expire. */
+    private static void age(Warehouse lake) throws IOException {
+        for (Path file : filesIn(lake.folder().resolve("t/metadata"))) {
+            if (file.toString().endsWith(".json")) {
+                Files.writeString(file, Files.readString(file).replaceAll("-ms\":\\d{13}", "-ms\":1000000000000"));
+            }
         }
     }
 
@@ -993,11 +1075,7 @@ final class OtherPeoplesFilesTest {
             lake.execute("INSERT INTO expiring.main.t VALUES 2");
             lake.execute("DELETE FROM expiring.main.t");
             lake.execute("INSERT INTO expiring.main.t VALUES 3");
-            for (Path file : filesIn(lake.folder().resolve("t/metadata"))) {
-                if (file.toString().endsWith(".json")) {
-                    Files.writeString(file, Files.readString(file).replaceAll("-ms\":\\d{13}", "-ms\":1000000000000"));
-                }
-            }
+            age(lake);
             lake.execute("ALTER TABLE expiring.main.t EXECUTE expire_snapshots");
             assertThat(lake.files()).containsAllEntriesOf(original);
             assertThat(filesIn(lake.folder().resolve("t/data"))).hasSize(1);
@@ -1034,11 +1112,18 @@ final class OtherPeoplesFilesTest {
 
     /** {@link AttachedCatalogsTest} shows with a real death that this is what a gateway leaves. */
     @Test
-    @KnownBug(value = "dead-creation-blocks-its-iceberg-folder", failsWith = "which holds other files")
     void aCreationWhoseGatewayDiedLeavesItsFolderFreeForTheNext() throws IOException {
         try (var lake = Warehouse.attach("bereft", "iceberg", "disk")) {
-            lake.write("t/data/20260101_000000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "of a dead write");
+            Path left = lake.write(
+                    "t/data/20260101_000000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "of a dead write");
+            Files.setLastModifiedTime(left, FileTime.fromMillis(0));
             lake.execute("CREATE TABLE t AS SELECT 1 x");
+
+            lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "t/metadata/.found-other-files");
+            Files.delete(lake.place("t/metadata/.found-other-files"));
+            lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
+            assertThat(left).doesNotExist();
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
         }
     }
 

@@ -93,7 +93,7 @@ final class FolderChanges {
                 return null;
             }
             if (CREATIONS.contains(method.getName())) {
-                TableFolder home = checkCanCreate((ConnectorTableMetadata) arguments[1]);
+                TableFolder home = prepareCreation((ConnectorTableMetadata) arguments[1]);
                 unfinished.set(new Creation(home, ((ConnectorSession) arguments[0]).getQueryId()));
             } else if (method.getName().equals("finishCreateTable")) {
                 prepareCommit((Collection<?>) arguments[2]);
@@ -112,7 +112,7 @@ final class FolderChanges {
         }));
     }
 
-    /** Deletes the data files of a creation that failed, since they would keep the next one out of the folder. */
+    /** Deletes the data files of a creation that failed, since no drop could later tell whose they are. */
     void abandon() {
         Creation creation = unfinished.getAndSet(null);
         if (creation != null) {
@@ -138,10 +138,10 @@ final class FolderChanges {
                                 .toList());
     }
 
-    private TableFolder checkCanCreate(ConnectorTableMetadata table) {
+    private TableFolder prepareCreation(ConnectorTableMetadata table) {
         var home = new TableFolder(folder, folder.locateNew(table.getTable().getTableName()));
         IcebergTableProperties.getDataLocation(table.getProperties()).ifPresent(home::checkIsDataFolder);
-        home.checkCanBeCreated();
+        home.prepareCreation();
         return home;
     }
 

@@ -118,7 +118,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         checkCanCommit(null, metadata);
     }
 
-    /** Another table of this name may have come and gone since the first check, and its drop deletes this one's files. */
+    /** Another table of this name may have come and gone since the first check, and its drop may still delete this one's version. */
     private boolean canStillCreate(TableMetadata metadata) {
         try {
             checkCanCreate(metadata);
@@ -206,7 +206,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                 .anyMatch(cause -> cause instanceof NotFoundException || cause instanceof FileNotFoundException);
     }
 
-    /** A node that lacks the mount writes to its own disk, and a DROP TABLE deletes the files of a write that is under way. */
+    /** A node that lacks the mount writes to its own disk, and a DROP TABLE deletes the files that a replacement keeps. */
     private void checkCanCommit(TableMetadata base, TableMetadata metadata) {
         home.checkWritesHere(metadata);
         var table = new BaseTable(new StaticTableOperations(metadata, io()), tableName);

@@ -140,8 +140,7 @@ public final class IcebergFactory implements ConnectorFactory {
     /** The connector lists a table's folder in order to delete the files that no version names, so it is shown only Iceberg's own. */
     private static TrinoFileSystem withoutOthersFiles(LakeFolder folder) {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> switch (method.getName()) {
-            case "listFiles" ->
-                LakeFolder.iterate(new TableFolder(folder, (Location) arguments[0]).filesOfIcebergWriters());
+            case "listFiles" -> LakeFolder.iterate(new TableFolder(folder, (Location) arguments[0]).possibleOrphans());
             case "newInputFile", "newOutputFile", "deleteFile", "deleteFiles", "toString", "hashCode", "equals" ->
                 Overlay.call(folder.files(), method, arguments);
             default -> throw FolderMetastore.unsupported();

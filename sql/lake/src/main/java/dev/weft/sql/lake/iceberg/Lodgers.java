@@ -22,15 +22,13 @@ import org.apache.iceberg.TableMetadata;
 record Lodgers<T>(Location folder, Collection<T> others, Function<T, List<TableMetadata>> versions) {
     private static final int READS_AT_ONCE = 8;
 
-    boolean mayExist() {
-        return firstDoubt().isPresent();
+    void checkNone() {
+        checkNone("Weft cannot tell which files are orphans in " + folder);
     }
 
-    void checkNone() {
+    void checkNone(String refusal) {
         firstDoubt().ifPresent(doubt -> {
-            throw new TrinoException(
-                    StandardErrorCode.NOT_SUPPORTED,
-                    "Weft cannot tell which files are orphans in " + folder + ", because the table " + doubt);
+            throw new TrinoException(StandardErrorCode.NOT_SUPPORTED, refusal + ", because the table " + doubt);
         });
     }
 

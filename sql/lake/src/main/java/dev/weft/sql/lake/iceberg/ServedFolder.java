@@ -71,7 +71,7 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
                             + " holds versions of another table too, or one that cannot be read, or none of this table,"
                             + " so Weft cannot tell which files are orphans");
         }
-        return TableFolder.ownAmong(entries, Set.of());
+        return TableFolder.possibleOrphansAmong(entries);
     }
 
     /** The files here that the table names, and its older versions. What failed writes left stays, since a lodger's files look the same. */
@@ -110,7 +110,7 @@ record ServedFolder(TrinoFileSystem files, Location location, boolean lacksOwnVe
     }
 
     private Stream<String> versions() {
-        return entries.keySet().stream().filter(path -> path.matches("metadata/" + TableFolder.VERSION));
+        return entries.keySet().stream().filter(TableFolder.OWN_VERSION.asMatchPredicate());
     }
 
     /** A version that cannot be read may be anyone's, so it counts as a table of its own. */

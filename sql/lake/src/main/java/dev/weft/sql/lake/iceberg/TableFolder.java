@@ -11,6 +11,7 @@ import io.airlift.log.Logger;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
+import io.trino.plugin.iceberg.IcebergUtil;
 import io.trino.plugin.iceberg.fileio.ForwardingFileIo;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
@@ -33,10 +34,12 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -48,6 +51,8 @@ record TableFolder(LakeFolder catalog, Location location) {
     private static final String QUERY = "\\d{8}_\\d{6}_\\d{5}_\\w{5}";
     static final Pattern VERSION =
             Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
+
+    static final Pattern OWN_VERSION = Pattern.compile("metadata/" + VERSION);
 
     /** The paths of a table's versions, of the hint at the latest, and of their checksums. */
     private static final Pattern ABOUT_VERSIONS =
@@ -61,6 +66,14 @@ record TableFolder(LakeFolder catalog, Location location) {
             "metadata/[^/]*" + UUID + "[^/]*\\.(avro|stats)(\\.crc)?",
             ABOUT_VERSIONS.pattern(),
             "metadata/\\." + UUID));
+
+    /** How Trino names the data files of a statement, whose id is the group. */
+    private static final Pattern OF_STATEMENT = Pattern.compile("(" + QUERY + ")-" + UUID);
+
+    /** The path of an empty file which says that a table was made among files that were there before it. */
+    private static final String FOUND_OTHER_FILES = "metadata/.found-other-files";
+
+    private static final int READS_AT_ONCE = 8;
 
     /** The path of a version of another table, whose folder is the group. */
     private static final Pattern NESTED_VERSION = Pattern.compile("(.+/)metadata/" + VERSION);
@@ -125,20 +138,48 @@ record TableFolder(LakeFolder catalog, Location location) {
         }
     }
 
-    /** A table may replace another, but never moves in among other files. */
-    void checkCanBeCreated() {
-        if (writableVersions().isEmpty() && catalog.anyFile(location, (_, _) -> true)) {
-            markers().checkNone();
+    /**
+     * A table may replace another, or move in among what failed writes may have left, but among no other files. Since those could as
+     * well be a lodger's data, the folder is marked, which keeps a search for orphans from them.
+     */
+    void prepareCreation() {
+        if (!writableVersions().isEmpty()) {
+            return;
+        }
+        Set<String> found = allFiles().keySet();
+        if (found.isEmpty()) {
+            return;
+        }
+        markers().checkNone();
+        found.stream().filter(path -> !mayPrecedeTable(path)).findAny().ifPresent(path -> {
             // The engine would take the code ALREADY_EXISTS for a success, after OR REPLACE or IF NOT EXISTS.
             throw new TrinoException(
                     NOT_SUPPORTED,
-                    "Cannot create a table in " + location
-                            + ", which holds other files; if a failed statement left those files, delete the folder");
-        }
+                    "Cannot create a table in " + location + ", which holds other files, such as " + path
+                            + "; they may be another table's data, so choose another name");
+        });
+        lodgers().checkNone("Cannot create a table among the files in " + location);
+        catalog.reach(() -> {
+            catalog.files()
+                    .newOutputFile(location.appendPath(FOUND_OTHER_FILES))
+                    .createOrOverwrite(new byte[0]);
+            return null;
+        });
+    }
+
+    /** Hadoop would hold a new version against the checksum of an earlier one. */
+    private static boolean mayPrecedeTable(String path) {
+        return path.equals(FOUND_OTHER_FILES)
+                || WRITTEN_BY_ICEBERG.matcher(path).matches()
+                        && !(ABOUT_VERSIONS.matcher(path).matches() && path.endsWith(".crc"));
+    }
+
+    private boolean isAtHome(TableMetadata table) {
+        return catalog.pathWithin(location, Location.of(table.location())).equals(Optional.of(""));
     }
 
     void checkWritesHere(TableMetadata table) {
-        if (!catalog.pathWithin(location, Location.of(table.location())).equals(Optional.of(""))) {
+        if (!isAtHome(table)) {
             throw new TrinoException(
                     NOT_SUPPORTED,
                     "The table in " + location + " was copied or moved from " + table.location()
@@ -182,9 +223,21 @@ record TableFolder(LakeFolder catalog, Location location) {
                 }));
     }
 
-    /** The files here that a search for orphans may delete, if no version names them. */
-    List<FileEntry> filesOfIcebergWriters() {
-        return ownAmong(allFiles(), Set.of());
+    /** The files here that a search for orphans may delete, if no version names them. Where there is no table, there are none. */
+    List<FileEntry> possibleOrphans() {
+        return holdsTable() ? possibleOrphansAmong(allFiles()) : List.of();
+    }
+
+    /** @param all the files below a table's folder, by their paths from there */
+    static List<FileEntry> possibleOrphansAmong(Map<String, FileEntry> all) {
+        if (all.containsKey(FOUND_OTHER_FILES)) {
+            throw new TrinoException(
+                    NOT_SUPPORTED,
+                    "Weft cannot tell which files are orphans, because the folder held files before this table was made,"
+                            + " which may be another table's data; if you are sure that they are not, delete the empty file "
+                            + all.get(FOUND_OTHER_FILES).location() + " and try again");
+        }
+        return List.copyOf(ofIcebergWriters(all).values());
     }
 
     Lodgers<String> lodgers() {
@@ -200,10 +253,7 @@ record TableFolder(LakeFolder catalog, Location location) {
                 .toList();
     }
 
-    /**
-     * Deletes the files in this folder that the table names. Those that failed writes left would keep the next table out, so they go too,
-     * unless they may be a lodger's. All others stay.
-     */
+    /** Deletes the files in this folder that the table can show to be its own. What failed writes left stays, since a lodger's files look the same. */
     void drop() {
         markers().duringDrop(() -> {
             deleteFiles();
@@ -228,7 +278,7 @@ record TableFolder(LakeFolder catalog, Location location) {
                 .collect(Collectors.toSet());
         try {
             catalog.files()
-                    .deleteFiles(filesOfIcebergWriters().stream()
+                    .deleteFiles(ofIcebergWriters(allFiles()).values().stream()
                             .map(FileEntry::location)
                             .filter(file -> name.matcher(file.fileName())
                                     .results()
@@ -242,8 +292,7 @@ record TableFolder(LakeFolder catalog, Location location) {
     private void deleteFiles() {
         // Whatever could refuse the statement is done before the first deletion.
         List<Location> versions = writableVersions();
-        filesOfIcebergWriters();
-        Set<String> named = versions.isEmpty() ? Set.of() : pathsNamedBy(versions.getLast());
+        Set<String> own = ownAmong(allFiles(), versions);
         catalog.reach(() -> {
             // The oldest version goes first, so that the table is never seen at an earlier one. A writer may add one
             // meanwhile.
@@ -254,13 +303,9 @@ record TableFolder(LakeFolder catalog, Location location) {
             }
             // A version that has come since is withdrawn by its writer, or is that of another program's new table.
             Map<String, FileEntry> all = allFiles();
-            List<Location> likely =
-                    ownAmong(all, named).stream().map(FileEntry::location).toList();
-            if (likely.stream()
-                    .noneMatch(file -> VERSION.matcher(file.fileName()).matches())) {
-                List<Location> certain = namedOrAboutVersions(all, named);
-                boolean hasLeftovers = !Set.copyOf(certain).containsAll(likely);
-                catalog.files().deleteFiles(hasLeftovers && lodgers().mayExist() ? certain : likely);
+            if (all.keySet().stream()
+                    .noneMatch(path -> OWN_VERSION.matcher(path).matches())) {
+                catalog.files().deleteFiles(namedOrAboutVersions(all, own));
             }
             return null;
         });
@@ -281,31 +326,70 @@ record TableFolder(LakeFolder catalog, Location location) {
                 .toList();
     }
 
-    /**
-     * The files with the named paths, and those with the names of Iceberg's writers that are not in another table's folder.
-     *
-     * @param all the files below a table's folder, by their paths from there
-     */
-    static List<FileEntry> ownAmong(Map<String, FileEntry> all, Set<String> named) {
+    /** The files that have the names of Iceberg's writers and are not in another table's folder, by their paths. */
+    private static Map<String, FileEntry> ofIcebergWriters(Map<String, FileEntry> all) {
         Map<String, FileEntry> files = new TreeMap<>();
         Set<String> otherTables = new HashSet<>();
         all.forEach((path, entry) -> {
             Matcher version = NESTED_VERSION.matcher(path);
             if (version.matches()) {
                 otherTables.add(version.group(1));
-            } else if (named.contains(path) || WRITTEN_BY_ICEBERG.matcher(path).matches()) {
+            } else if (WRITTEN_BY_ICEBERG.matcher(path).matches()) {
                 files.put(path, entry);
             }
         });
-        files.keySet()
-                .removeIf(path -> !named.contains(path) && otherTables.stream().anyMatch(path::startsWith));
-        return List.copyOf(files.values());
+        files.keySet().removeIf(path -> otherTables.stream().anyMatch(path::startsWith));
+        return files;
     }
 
-    private Set<String> pathsNamedBy(Location version) {
-        return filesNamedBy(() -> read(version), catalog.files()).stream()
-                .flatMap(file -> catalog.pathWithin(location, file).stream())
+    /** The paths of the files that the latest version names, and of those that bear a trace which any version has kept. */
+    private Set<String> ownAmong(Map<String, FileEntry> all, List<Location> versions) {
+        Set<String> own = new HashSet<>();
+        if (versions.isEmpty()) {
+            return own;
+        }
+        filesNamedBy(() -> read(versions.getLast()), catalog.files())
+                .forEach(file -> catalog.pathWithin(location, file).ifPresent(own::add));
+        List<String> others = ofIcebergWriters(all).keySet().stream()
+                .filter(path ->
+                        !own.contains(path) && !ABOUT_VERSIONS.matcher(path).matches())
+                .toList();
+        if (!others.isEmpty()) {
+            Set<String> traces = tracesIn(versions);
+            others.stream()
+                    .filter(path -> traces.contains(path)
+                            || OF_STATEMENT.matcher(path).results().anyMatch(name -> traces.contains(name.group(1))))
+                    .forEach(own::add);
+        }
+        return own;
+    }
+
+    /**
+     * The paths of all the statistics that a table has had, and the ids of the statements that have committed to it. A statement writes
+     * to one table only, and puts its id into the names of its data files. A table that was copied, or that may share its files, has none.
+     */
+    private Set<String> tracesIn(List<Location> versions) {
+        return tryToRead(versions.getLast()).stream()
+                .filter(latest -> isAtHome(latest) && latest.propertyAsBoolean(TableProperties.GC_ENABLED, true))
+                .flatMap(latest -> versions.stream()
+                        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::tryToRead))
+                        .flatMap(Optional::stream)
+                        .filter(version -> Objects.equals(version.uuid(), latest.uuid())))
+                .flatMap(version -> Stream.concat(
+                        version.statisticsFiles().stream()
+                                .flatMap(file -> catalog.pathWithin(location, Location.of(file.path())).stream()),
+                        version.snapshots().stream()
+                                .flatMap(snapshot -> Stream.ofNullable(snapshot.summary()))
+                                .flatMap(summary -> Stream.ofNullable(summary.get(IcebergUtil.TRINO_QUERY_ID_NAME)))))
                 .collect(Collectors.toSet());
+    }
+
+    private Optional<TableMetadata> tryToRead(Location version) {
+        try {
+            return Optional.of(read(version));
+        } catch (RuntimeException _) {
+            return Optional.empty();
+        }
     }
 
     /** Asks Iceberg which files it would delete with a table. A damaged table can still be dropped. */
