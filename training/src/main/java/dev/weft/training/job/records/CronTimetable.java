@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Comparator;
 
 /**
  * When something recurs.
@@ -20,9 +21,7 @@ import java.time.zone.ZoneRules;
  * @param cron the five fields of Unix, or six with the seconds first
  */
 public record CronTimetable(String cron, String timeZone) {
-    private static final CronParser MINUTES =
-            new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
-    private static final CronParser SECONDS =
+    private static final CronParser PARSER =
             new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.SPRING53));
 
     /**
@@ -54,9 +53,10 @@ public record CronTimetable(String cron, String timeZone) {
 
     /** The library is asked in UTC, whose clocks never change. */
     private LocalDateTime after(LocalDateTime time) {
-        CronParser parser = cron.strip().split("\\s+").length == 6 ? SECONDS : MINUTES;
-        return ExecutionTime.forCron(parser.parse(cron))
-                .nextExecution(time.atZone(ZoneOffset.UTC))
+        return CronFields.alternatives(cron).stream()
+                .map(alternative -> ExecutionTime.forCron(PARSER.parse(alternative)))
+                .flatMap(times -> times.nextExecution(time.atZone(ZoneOffset.UTC)).stream())
+                .min(Comparator.naturalOrder())
                 .orElseThrow(() -> ModelException.invalid("The schedule '%s' never comes", cron))
                 .toLocalDateTime();
     }

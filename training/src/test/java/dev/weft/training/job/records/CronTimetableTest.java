@@ -1,12 +1,14 @@
 package dev.weft.training.job.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,54 @@ final class CronTimetableTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aDayAndAWeekdayMeanEitherAlsoWithASecond() {
+        for (String second : List.of("", "0 ")) {
+            assertThat(firstTimes(second + "0 22 8 * 6", 3))
+                    .containsExactly("2027-01-08T22:00:00Z", "2027-01-09T22:00:00Z", "2027-01-16T22:00:00Z");
+            assertThat(firstTimes(second + "0 22 30 2 MON", 1)).containsExactly("2027-02-01T22:00:00Z");
+        }
+    }
+
+    @Test
+    void aRangeMayWrapAround() {
+        Map.of(
+                        "0 22 1 NOV-FEB *", "0 22 1 1,2,11,12 *",
+                        "0 22 1 nov-feb/2 *", "0 22 1 1,11 *",
+                        "0 22 * * SUN-THU", "0 22 * * 0,1,2,3,4",
+                        "0 22 * * FRI-SUN", "0 22 * * 0,5,6",
+                        "0 22 * * WED,SAT-MON", "0 22 * * 0,1,3,6",
+                        "0 22 * * 0-7", "0 22 * * *",
+                        "0 22 30-2 * *", "0 22 1,2,30,31 * *",
+                        "58-1 22-2/2 * * *", "0,1,58,59 0,2,22 * * *")
+                .forEach((range, list) -> {
+                    assertThat(firstTimes("0 " + range, 20)).as(range).isEqualTo(firstTimes(list, 20));
+                    assertThat(firstTimes(range, 20)).as(range).isEqualTo(firstTimes(list, 20));
+                });
+    }
+
+    @Test
+    void theFormsThatOnlySixFieldsHadKeepTheirMeaning() {
+        assertThat(firstTimes("5 0 22 L * ?", 1)).containsExactly("2027-01-31T22:00:05Z");
+        assertThat(firstTimes("5 0 22 L-3 * *", 1)).containsExactly("2027-01-28T22:00:05Z");
+        assertThat(firstTimes("5 0 22 ? * MON#3", 1)).containsExactly("2027-01-18T22:00:05Z");
+    }
+
+    @Test
+    void aRangeOutsideItsFieldIsRefused() {
+        for (String cron : List.of("0 22-24 * * *", "0 22 0-5 * *", "0 22 * * 1-8", "0 1-5/0 * * *", "0 22 * MON-FRI *")) {
+            assertThatThrownBy(() -> firstTimes(cron, 1)).as(cron).hasMessageContaining("is not a schedule");
+        }
+    }
+
+    private static List<String> firstTimes(String cron, int count) {
+        return Stream.iterate(Instant.parse("2027-01-06T00:00:00Z"), new CronTimetable(cron, "UTC")::after)
+                .skip(1)
+                .limit(count)
+                .map(Instant::toString)
+                .toList();
     }
 
     @Test

@@ -1,0 +1,16 @@
+# A schedule with a field for the second lost most of its days
+
+- **Area:** jobs
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** a tester of queries and models, on 8d073bea
+- **Reproduction:** none
+- **Test:** `CronTimetableTest`
+
+**How it showed.** On 6 January, `'0 22 8 * 6'` was due on 8 January, and `'0 0 22 8 * 6'` on 8 May. With six fields, `NOV-FEB` lost January and February. With five, `SUN-THU` was refused.
+
+**Cause.** Five and six fields were read as two dialects of the library. One takes a day beside a weekday to mean either, and the other both. Each misreads some ranges.
+
+**Fix.** `CronFields` rewrites each range as a list, and a day beside a weekday as two expressions, of which the earlier time counts. One dialect reads the result. It agreed with a plain matcher on 26,372 random schedules. Of 12,000 others, with unusual forms, it refused none that the old code accepted, so a stored schedule goes on working. Two of the new tests failed before the fix.
+
+**Cost.** A stored schedule of six fields with both a day and a weekday now runs when either matches, from its next run on.
