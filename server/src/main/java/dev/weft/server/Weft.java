@@ -10,6 +10,7 @@ import dev.weft.server.backup.BackupCommand;
 import dev.weft.server.backup.RestoreCommand;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.LocalPaths;
 import dev.weft.server.demo.DemoCommand;
 import dev.weft.server.load.LoadCommand;
 import dev.weft.server.local.LocalCommand;
@@ -19,6 +20,7 @@ import dev.weft.server.node.NodeCommand;
 import dev.weft.server.shell.SqlCommand;
 import dev.weft.server.unload.UnloadCommand;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -55,6 +57,7 @@ public final class Weft {
         PrintStream err = System.err;
         var commandLine = new CommandLine(new Weft())
                 .registerConverter(ByteSize.class, ByteSize::parse)
+                .registerConverter(Path.class, LocalPaths::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((e, _) -> {

@@ -6,6 +6,7 @@ import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.LocalPaths;
 import dev.weft.server.cli.OutputFile;
 import dev.weft.server.cli.ProgressBar;
 import dev.weft.server.cli.Quoting;
@@ -69,7 +70,7 @@ public final class UnloadCommand implements Callable<Integer> {
                     gateway -> unload(gateway, new FileOutputStream(FileDescriptor.out)), () -> OutputFile.INCOMPLETE);
             return 0;
         }
-        Path file = Path.of(name);
+        Path file = LocalPaths.parse(name);
         var output = new OutputFile(file);
         long rows = output.fetch(
                 server,

@@ -1,0 +1,16 @@
+# A backup to an address of S3 was confirmed, and lay in a local folder
+
+- **Area:** files
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** a tester of the operator's tools, on 8d073bea
+- **Reproduction:** none
+- **Test:** `AddressForPathTest`
+
+**How it showed.** `weft backup s3://bucket/weft` ended with status 0, and wrote to `./s3:/bucket/weft`. `unload` and `export` did the same.
+
+**Cause.** Any text was taken for a path, and missing folders were made.
+
+**Fix.** Every file or folder on the command line is read by `LocalPaths`, which refuses one that begins like an address. The tester's case showed the bug on the old code; the new test was run only with the fix.
+
+**Cost.** A relative path whose first folder ends in a colon needs `./` in front.
