@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 455, 429 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 458, 432 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -343,6 +343,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | HOLE | [An unload or an export over a file with an access control list opened it to the file's group](replaced-file-lost-its-access-control-list.md) |  | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
+| PROMISE | [A backup to an address of S3 was confirmed, and lay in a local folder](backup-to-an-address-landed-in-a-local-folder.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
 | PROMISE | [A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped](dead-change-blocks-an-iceberg-tables-name.md) |  | **open** |
@@ -395,6 +396,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A view over a closed view of `VALUES` showed its hidden rows in plans and statistics](view-of-values-hid-nothing.md) | G15 | fixed |
 | PROMISE | [The audit log lost the events that it was writing if memory ran out just then](audit-writer-lost-what-it-had-taken.md) |  | fixed |
 | PROMISE | [`weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment](carriage-return-did-not-end-a-comment.md) | J5 | fixed |
+| PROMISE | [After the secret was changed, an attached catalog failed without saying why](catalog-under-another-secret-did-not-say-why.md) |  | fixed |
 | PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
 | PROMISE | [Without a majority, `weft status` on a guarded cluster did not name the missing gateways](guarded-status-hid-the-missing-gateways.md) |  | fixed |
@@ -443,6 +445,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job failed when other queries' spills, or stored files, had filled a disk](others-spills-failed-a-job.md) |  | fixed |
 | PROMISE | [A pause of the leader made a stopped job end without publishing its result](paused-leader-withheld-a-stopped-job.md) |  | fixed |
 | PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |
+| PROMISE | [A schedule with a field for the second lost most of its days](schedule-with-seconds-lost-its-days.md) |  | fixed |
 | PROMISE | [`dedicated = true` in the shared `node.conf` took over half of every worker's training memory](shared-settings-halved-workers-memory.md) | H6 | fixed |
 | PROMISE | [A job with a short interval gave up on slow nodes after 15 s, though its first iteration is promised 20 s more](short-interval-ended-before-its-first-iteration.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` drops the iterations since the last commit if a scan for held-out rows outlasts it](stop-during-a-long-check-drops-iterations.md) |  | **open** |

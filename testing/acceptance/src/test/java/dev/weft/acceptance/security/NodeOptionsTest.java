@@ -68,6 +68,34 @@ final class NodeOptionsTest {
         }
     }
 
+    /** A value with an at sign is encrypted like a key, so this needs no S3. */
+    @Test
+    void underAnotherSecretAStatementIsToldToGiveACatalogsCredentialsAgain(@TempDir Path dir) throws Exception {
+        String backup = dir.resolve("backup").toString();
+        String catalog = "CATALOG keyed USING parquet WITH (location = '%s')"
+                .formatted(Files.createDirectory(dir.resolve("a@b")));
+        try (var open = LocalCluster.start(1);
+                Sql sql = open.connect(0)) {
+            sql.execute("CREATE " + catalog);
+            sql.execute("CREATE TABLE keyed.main.t AS SELECT 42 AS n");
+            open.weft("backup", backup).orThrow();
+        }
+        try (var cluster = new GuardedCluster()) {
+            cluster.launch(1, 1);
+            cluster.weft("admin", cluster.adminPassword, "restore", backup).orThrow();
+            Sql admin = cluster.admin(0);
+
+            assertThatThrownBy(() -> admin.run("TABLE keyed.main.t"))
+                    .hasMessageContaining("Cannot open the catalog 'keyed'")
+                    .hasMessageContaining("give them again with CREATE OR REPLACE CATALOG");
+            assertThat(admin.column("SHOW CATALOGS")).contains("keyed");
+            assertThat(admin.column("SELECT table_catalog FROM system.jdbc.schemas"))
+                    .contains("weft");
+            admin.execute("CREATE OR REPLACE " + catalog);
+            assertThat(admin.value("TABLE keyed.main.t")).isEqualTo(42);
+        }
+    }
+
     @Test
     void anEncryptedClusterWithTheOperatorsCertificateTrainsAndLeavesNoPortInTheClear() throws Exception {
         try (var cluster = new GuardedCluster()) {

@@ -99,7 +99,8 @@ final class CronTimetableTest {
 
     @Test
     void aRangeOutsideItsFieldIsRefused() {
-        for (String cron : List.of("0 22-24 * * *", "0 22 0-5 * *", "0 22 * * 1-8", "0 1-5/0 * * *", "0 22 * MON-FRI *")) {
+        for (String cron :
+                List.of("0 22-24 * * *", "0 22 0-5 * *", "0 22 * * 1-8", "0 1-5/0 * * *", "0 22 * MON-FRI *")) {
             assertThatThrownBy(() -> firstTimes(cron, 1)).as(cron).hasMessageContaining("is not a schedule");
         }
     }

@@ -15,6 +15,7 @@ import io.trino.connector.CatalogFactory;
 import io.trino.connector.CatalogHandle;
 import io.trino.connector.ConnectorServices;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
+import io.trino.connector.system.GlobalSystemConnector;
 import io.trino.metadata.Catalog;
 import io.trino.server.ForStartup;
 import io.trino.spi.catalog.CatalogName;
@@ -77,7 +78,8 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
             } catch (RuntimeException e) {
                 // Throwing would fail every listing of catalogs, for every user.
                 Logger.get(AttachedCatalogManager.class).warn("Cannot open the catalog %s: %s", name, e.getMessage());
-                return Catalog.failedCatalog(name, properties.version(), properties.connectorName());
+                return new UnopenedCatalog(
+                        properties, e, super.getConnectorServices(GlobalSystemConnector.CATALOG_HANDLE));
             }
         });
     }

@@ -139,7 +139,13 @@ public final class Credentials {
             Cipher cipher = cipher(Cipher.DECRYPT_MODE, Arrays.copyOf(bytes, NONCE_BYTES));
             return new String(cipher.doFinal(bytes, NONCE_BYTES, bytes.length - NONCE_BYTES), UTF_8);
         } catch (GeneralSecurityException | IllegalArgumentException _) {
-            throw new TrinoException(
+            throw new OtherSecret();
+        }
+    }
+
+    static final class OtherSecret extends TrinoException {
+        private OtherSecret() {
+            super(
                     StandardErrorCode.CATALOG_NOT_AVAILABLE,
                     "The catalog's credentials were encrypted with another secret than this cluster's; give them again with CREATE OR REPLACE CATALOG");
         }
