@@ -8,7 +8,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -326,14 +325,31 @@ final class IcebergFiltersTest {
         checkChanges(table, condition);
     }
 
-    @Test
-    @KnownBug(value = "deletion-by-equality-from-avro-can-be-refused", failsWith = "the deletion")
-    void aPartitionOfOneValueIsDeletedFromAvro() {
-        String table = create("AVRO", "truncate(c, 1)", "integer", List.of("5", "6"));
+    /** The partitions of the last three cases hold several values, and no other may go with one of them. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "truncate(c, 1) | integer | 5, 6, 7, NULL | c = 5",
+                "truncate(c, 1) | bigint | -5, -4, 0, 7, 8, NULL | c IN (-5, 0, 8) OR c IS NULL",
+                "truncate(c, 1) | decimal(5, 2) | 0.05, 0.06, 5, NULL | c = 0.05",
+                "day(c) | date | '2026-03-01', '2026-03-02', NULL | c = DATE '2026-03-01'",
+                "day(c) | date | '1970-01-02', '1970-01-03', '2026-03-02' | c IN (DATE '1970-01-02', DATE '2026-03-02')",
+                "day(c) | date | '1969-12-31', '1970-01-01', '1970-01-02' | c = DATE '1970-01-01'",
+                "truncate(c, 2) | integer | 4, 5, 6, 7 | c IN (4, 7)",
+                "truncate(c, 2) | integer | 4, 5, 6, 8, 9 | c IN (4, 5, 8, 9)",
+                "month(c) | date | '2026-03-01', '2026-03-02' | c = DATE '2026-03-01'"
+            })
+    void aPartitionOfOneValueIsDeletedFromAvro(String partition, String type, String values, String condition) {
+        String table = create("AVRO", partition, type, List.of(values.split(", ")));
+        List<Object> kept = matching(table, "(%s) IS DISTINCT FROM true".formatted(condition));
 
-        assertThat(catchThrowable(() -> sql.execute("DELETE FROM %s WHERE c = 5".formatted(table))))
-                .as("the deletion")
-                .isNull();
+        sql.execute("DELETE FROM %s WHERE %s".formatted(table, condition));
+
+        assertThat(sql.column("SELECT id FROM %s ORDER BY id".formatted(table)))
+                .isNotEmpty()
+                .isEqualTo(kept);
     }
 
     /** Weft refuses to write such a number, so the partitions are written as another column's, and then declared to be its. */

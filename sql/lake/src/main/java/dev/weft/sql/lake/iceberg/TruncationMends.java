@@ -19,16 +19,23 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.BoundReference;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.ResidualEvaluator;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 
 /**
  * Other writers truncate the lowest numbers of a type to a multiple that wraps round, so that their partition seems to be the
- * greatest. Conditions must judge it by the numbers that it holds. The engine's agent finds this class by its name.
+ * greatest. Conditions must judge it by the numbers that it holds, as they must a partition of one value. The engine's agent finds this class by its name.
  */
 public final class TruncationMends {
     private static final Set<Expression.Operation> COMPARISONS = Set.of(LT, LT_EQ, GT, GT_EQ, EQ, IN);
+
+    /** The types of which a transform can leave one value in each partition. */
+    private static final Set<TypeID> ALONE_IN_A_PARTITION =
+            Set.of(TypeID.INTEGER, TypeID.LONG, TypeID.DECIMAL, TypeID.DATE);
 
     /** A partition whose value has wrapped round, and whether a condition takes some or all of the numbers that it can hold. */
     private record Wrapped(PartitionField field, long value, boolean some, boolean all) {}
@@ -55,8 +62,8 @@ public final class TruncationMends {
             throws Throwable {
         Object evaluator = valueOf(visitor, visitor.getClass(), "this$0");
         var spec = (PartitionSpec) valueOf(evaluator, visitor.getClass().getEnclosingClass(), "spec");
+        var partition = (StructLike) valueOf(visitor, visitor.getClass(), "struct");
         for (Wrapped wrapped : wrappedPartitions(spec, condition)) {
-            var partition = (StructLike) valueOf(visitor, visitor.getClass(), "struct");
             if (partition.get(spec.fields().indexOf(wrapped.field()), Object.class) instanceof Number value
                     && value.longValue() == wrapped.value()) {
                 return wrapped.all()
@@ -64,7 +71,26 @@ public final class TruncationMends {
                         : wrapped.some() ? condition : Expressions.alwaysFalse();
             }
         }
-        return (Expression) original.invoke(visitor, condition);
+        var left = (Expression) original.invoke(visitor, condition);
+        return left == condition && holdsOnlyANamedValue(spec, partition, condition) ? Expressions.alwaysTrue() : left;
+    }
+
+    /** Iceberg sees that a whole partition matches a range, but not an equality. So each value is put to it as a range. */
+    private static boolean holdsOnlyANamedValue(PartitionSpec spec, StructLike partition, BoundPredicate<?> condition) {
+        int column = condition.ref().fieldId();
+        if ((condition.op() != EQ && condition.op() != IN)
+                || !(condition.term() instanceof BoundReference<?>)
+                || !ALONE_IN_A_PARTITION.contains(condition.term().type().typeId())
+                || spec.getFieldsBySourceId(column).stream()
+                        .noneMatch(field -> field.transform().preservesOrder())) {
+            return false;
+        }
+        String name = spec.schema().findColumnName(column);
+        return valuesIn(condition).stream()
+                .map(value -> Expressions.and(
+                        Expressions.greaterThanOrEqual(name, value), Expressions.lessThanOrEqual(name, value)))
+                .map(range -> ResidualEvaluator.of(spec, range, true).residualFor(partition))
+                .anyMatch(left -> left.op() == Expression.Operation.TRUE);
     }
 
     /** A bigint can also have the wrapped partition of integers, from before it was widened. No other number lies in either. */
@@ -103,10 +129,13 @@ public final class TruncationMends {
     }
 
     private static LongStream numbersIn(BoundPredicate<?> condition) {
-        Set<?> numbers = condition.isSetPredicate()
+        return valuesIn(condition).stream().mapToLong(number -> ((Number) number).longValue());
+    }
+
+    private static Set<?> valuesIn(BoundPredicate<?> condition) {
+        return condition.isSetPredicate()
                 ? condition.asSetPredicate().literalSet()
                 : Set.of(condition.asLiteralPredicate().literal().value());
-        return numbers.stream().mapToLong(number -> ((Number) number).longValue());
     }
 
     private static Object valueOf(Object owner, Class<?> type, String name) throws ReflectiveOperationException {
