@@ -15,11 +15,15 @@ import java.util.regex.Pattern;
 final class OneTableGlue implements AutoCloseable {
     private static final Pattern VERSION = Pattern.compile("\"metadata_location\":\"([^\"]+)\"");
 
+    private static final Pattern EXPECTED_UPDATES = Pattern.compile("\"VersionId\":\"(\\d+)\"");
+
     private final PortRange ports = PortRange.claim(1);
     private final HttpServer server;
 
     /** The address of the table's current version, or null once it is dropped. */
     private volatile String version;
+
+    private volatile int updates;
 
     OneTableGlue(String version) throws IOException {
         this.version = version;
@@ -40,8 +44,12 @@ final class OneTableGlue implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            String known = answerTo(exchange.getRequestHeaders().getFirst("X-Amz-Target"), request);
-            byte[] body = (known == null ? "{\"__type\": \"EntityNotFoundException\"}" : known).getBytes(UTF_8);
+            Matcher expected = EXPECTED_UPDATES.matcher(request);
+            boolean isStale = expected.find() && Integer.parseInt(expected.group(1)) != updates;
+            String known =
+                    isStale ? null : answerTo(exchange.getRequestHeaders().getFirst("X-Amz-Target"), request);
+            String failure = isStale ? "ConcurrentModificationException" : "EntityNotFoundException";
+            byte[] body = (known == null ? "{\"__type\": \"%s\"}".formatted(failure) : known).getBytes(UTF_8);
             exchange.sendResponseHeaders(known == null ? 400 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
@@ -52,12 +60,13 @@ final class OneTableGlue implements AutoCloseable {
             case "AWSGlue.GetDatabases" -> "{\"DatabaseList\": [{\"Name\": \"main\"}]}";
             case "AWSGlue.GetDatabase" -> "{\"Database\": {\"Name\": \"main\"}}";
             case "AWSGlue.GetTable" -> version == null ? null : """
-                    {"Table": {"DatabaseName": "main", "Name": "t", "TableType": "EXTERNAL_TABLE", "VersionId": "1",
+                    {"Table": {"DatabaseName": "main", "Name": "t", "TableType": "EXTERNAL_TABLE", "VersionId": "%d",
                         "Parameters": {"table_type": "ICEBERG", "metadata_location": "%s"}}}
-                    """.formatted(version);
+                    """.formatted(updates, version);
             case "AWSGlue.UpdateTable", "AWSGlue.DeleteTable" -> {
                 Matcher next = VERSION.matcher(request);
                 version = next.find() ? next.group(1) : null;
+                updates++;
                 yield "{}";
             }
             default -> null;

@@ -13,15 +13,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** As much of Iceberg's REST catalog as it takes to read and drop one table on S3, which is called {@code main.t}. */
 final class OneTableService implements AutoCloseable {
     private static final String TABLE = "/v1/namespaces/main/tables/t";
 
+    private static final Pattern EXPECTED_SNAPSHOT =
+            Pattern.compile("\"assert-ref-snapshot-id\",\"ref\":\"main\",\"snapshot-id\":(\\d+)");
+
     private final Path folder;
     private final PortRange ports = PortRange.claim(1);
     private final Map<String, String> answers;
     private final HttpServer server;
+    private final AtomicReference<String> afterNextLoad = new AtomicReference<>();
 
     /** @param version the file of the table's current version, below the bucket {@code lake} */
     OneTableService(Path version) throws IOException {
@@ -50,6 +57,15 @@ final class OneTableService implements AutoCloseable {
                 (_, list) -> list.replace("}]", "}, {\"namespace\": [\"main\"], \"name\": \"%s\"}]".formatted(table)));
     }
 
+    /** Stands for another writer's commit. */
+    void advanceTo(Path version) throws IOException {
+        answers.put(TABLE, description(version));
+    }
+
+    void advanceAfterNextLoadTo(Path version) throws IOException {
+        afterNextLoad.set(description(version));
+    }
+
     private static String description(Path version) throws IOException {
         String location = version.toString().replaceFirst(".*/buckets/", "s3://");
         return "{\"metadata-location\": \"%s\", \"metadata\": %s}".formatted(location, Files.readString(version));
@@ -71,14 +87,35 @@ final class OneTableService implements AutoCloseable {
                 exchange.sendResponseHeaders(204, -1);
                 return;
             }
+            if (isStaleCommit(new String(exchange.getRequestBody().readAllBytes(), UTF_8))) {
+                send(
+                        exchange,
+                        409,
+                        "{\"error\": {\"message\": \"main has changed\", \"type\": \"Conflict\", \"code\": 409}}");
+                return;
+            }
             String known = path.equals("/v1/namespaces") ? "{\"namespaces\": [[\"main\"]]}" : answers.get(path);
-            byte[] body = (known == null
-                            ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}"
-                            : known)
-                    .getBytes(UTF_8);
-            exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
-            exchange.getResponseBody().write(body);
+            if (path.equals(TABLE) && afterNextLoad.getAndSet(null) instanceof String next) {
+                answers.put(TABLE, next);
+            }
+            if (known == null) {
+                send(exchange, 404, "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}");
+            } else {
+                send(exchange, 200, known);
+            }
         }
+    }
+
+    private static void send(HttpExchange exchange, int status, String text) throws IOException {
+        byte[] body = text.getBytes(UTF_8);
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+    }
+
+    /** Any other commit is confirmed, but not applied. */
+    private boolean isStaleCommit(String request) {
+        Matcher expected = EXPECTED_SNAPSHOT.matcher(request);
+        return expected.find() && !answers.get(TABLE).contains("\"current-snapshot-id\":" + expected.group(1));
     }
 
     /** Like some real services, it empties the table's whole folder when it is asked to purge the table. */

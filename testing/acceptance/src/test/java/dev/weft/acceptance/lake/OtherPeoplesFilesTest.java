@@ -373,6 +373,53 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"planning", "writing"})
+    void aReplacementThroughARestServiceDoesNotUndoAWriteThatOvertookIt(String moment) throws IOException {
+        String name = "rest_" + moment;
+        String replace = "CREATE OR REPLACE TABLE %s.main.t AS TABLE %1$s.main.t".formatted(name);
+        try (var lake = Warehouse.attach(name, "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            Path later = lake.place("t/metadata/v2.metadata.json");
+            try (var service = new OneTableService(later.resolveSibling("v1.metadata.json"))) {
+                lake.execute(service.attachment(name, keys(relay.endpoint())));
+                if (moment.equals("planning")) {
+                    service.advanceAfterNextLoadTo(later);
+                    lake.refuses(replace, "Another writer changed the table");
+                } else {
+                    var slow = held(replace);
+                    service.advanceTo(later);
+                    relay.release();
+                    assertThatThrownBy(slow::join).hasMessageContaining("main has changed");
+                }
+                lake.execute(replace);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"writing, parquet", "committing, metadata.json"})
+    void norDoesOneThroughGlue(String moment, String heldFile) throws IOException {
+        String name = "glue_" + moment;
+        String replace = "CREATE OR REPLACE TABLE %s.main.t AS TABLE %1$s.main.t".formatted(name);
+        try (var lake = Warehouse.attach(name, "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute(glue.attachment(name, keys(relay.endpoint())));
+            lake.execute(glue.attachment(name + "_rival", keys(s3.endpoint())));
+            lake.execute("USE %s_rival.main".formatted(name));
+            relay.hold(Pattern.compile("PUT \\S*" + heldFile));
+            var slow = startedUntilHeld(relay, replace);
+            lake.execute("INSERT INTO t VALUES 2");
+            relay.release();
+
+            assertThatThrownBy(slow::join).hasMessageContaining("Another writer changed the table");
+            lake.execute(replace);
+            assertThat(lake.session().column("TABLE t")).containsExactlyInAnyOrder(1, 2);
+        }
+    }
+
     @Test
     void twoMergesCannotInsertOneKeyIntoDifferentPartitions() throws IOException {
         try (var lake = Warehouse.attach("upserted", "iceberg", "disk")) {
