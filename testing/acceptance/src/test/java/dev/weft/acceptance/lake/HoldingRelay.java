@@ -24,6 +24,7 @@ final class HoldingRelay implements AutoCloseable {
     private volatile Pattern held = PARQUET;
     private volatile Optional<Pattern> toLose = Optional.empty();
     private volatile byte[] lost;
+    private volatile Optional<Pattern> refused = Optional.empty();
 
     HoldingRelay(String server) throws IOException {
         listener = new ServerSocket(ports.first(), 0, InetAddress.getLoopbackAddress());
@@ -71,6 +72,11 @@ final class HoldingRelay implements AutoCloseable {
         toLose = Optional.of(request);
     }
 
+    /** Spoils the signatures of the requests in whose head a pattern is found, so that the server refuses them. */
+    void refuse(Pattern requests) {
+        refused = Optional.of(requests);
+    }
+
     /** Lets the lost request arrive after all, and waits for its answer. */
     void deliverLost() throws IOException {
         try (var late = new Socket(InetAddress.getLoopbackAddress(), ports.first())) {
@@ -89,6 +95,9 @@ final class HoldingRelay implements AutoCloseable {
                     toLose = Optional.empty();
                     lost = Arrays.copyOf(buffer, count);
                     return;
+                }
+                if (refused.filter(requests -> requests.matcher(text).find()).isPresent()) {
+                    buffer[text.indexOf("Signature=") + "Signature=".length()] = 'x';
                 }
                 if (held.matcher(text).find()) {
                     holding = true;

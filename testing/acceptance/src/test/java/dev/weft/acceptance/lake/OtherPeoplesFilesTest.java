@@ -655,6 +655,37 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "parquet"})
+    void aDropThatHasTakenEffectSucceedsAlthoughItCannotDeleteTheRows(String kind) throws IOException {
+        try (var lake = Warehouse.attach("undeletable", kind, "s3");
+                var network = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("CREATE CATALOG forbidding_%s USING %1$s WITH (location = '%s'%s)"
+                    .formatted(kind, lake.location(), keys(network.endpoint())));
+            network.refuse(Pattern.compile("POST \\S*\\?delete"));
+            lake.execute("DROP TABLE forbidding_%s.main.t".formatted(kind));
+
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            assertThat(lake.files().keySet()).anyMatch(path -> path.endsWith(".parquet"));
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+        }
+    }
+
+    @Test
+    void oneThatCannotSeeWhetherAWriterOvertookItSaysSo() throws IOException {
+        try (var lake = Warehouse.attach("blinded", "iceberg", "s3");
+                var network = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            var drop = heldAt(network, "DELETE \\S*v1.metadata.json", lake, "DROP TABLE #.t");
+            network.refuse(Pattern.compile("GET \\S*list-type"));
+            network.release();
+
+            assertThatThrownBy(drop::join).hasMessageContaining("may or may not have been dropped");
+        }
+    }
+
     /** The two files are what a death in a drop and a death in a commit leave. */
     @Test
     void whatDeadGatewaysLeftInAFolderOfParquetBlocksNoStatement() throws IOException {

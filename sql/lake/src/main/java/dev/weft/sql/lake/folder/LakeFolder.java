@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.sql.io.load.TableFormats;
 import dev.weft.sql.spi.Overlay;
 import io.airlift.configuration.ConfigurationFactory;
+import io.airlift.log.Logger;
 import io.opentelemetry.api.OpenTelemetry;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.FileIterator;
@@ -55,6 +56,12 @@ public final class LakeFolder implements AutoCloseable {
     @FunctionalInterface
     public interface Work<T> {
         T run() throws IOException;
+    }
+
+    /** Some work that only deletes files. */
+    @FunctionalInterface
+    public interface Deletion {
+        void run() throws IOException;
     }
 
     private final Location root;
@@ -218,6 +225,18 @@ public final class LakeFolder implements AutoCloseable {
     /** Reports a failure in one line, which names the folder and the storage's own reason. */
     public <T> T reach(Work<T> work) {
         return reach(root, work);
+    }
+
+    /** Deletes files below a folder that belong to no table. One that stays changes nothing in a statement's outcome, so a failure is only logged. */
+    public void tidy(Location folder, Deletion deletion) {
+        try {
+            reach(folder, () -> {
+                deletion.run();
+                return null;
+            });
+        } catch (TrinoException e) {
+            Logger.get(LakeFolder.class).warn("Files that no table needs stay in %s: %s", folder, e.getMessage());
+        }
     }
 
     static <T> T reach(Location place, Work<T> work) {

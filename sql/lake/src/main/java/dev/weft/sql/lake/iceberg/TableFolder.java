@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.weft.sql.lake.folder.ChangeMarkers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.tables.catalog.WeftError;
 import io.airlift.log.Logger;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
@@ -14,7 +15,6 @@ import io.trino.filesystem.TrinoFileSystem;
 import io.trino.plugin.iceberg.IcebergUtil;
 import io.trino.plugin.iceberg.fileio.ForwardingFileIo;
 import io.trino.spi.TrinoException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -259,14 +259,11 @@ record TableFolder(LakeFolder catalog, Location location) {
             deleteFiles();
             return null;
         });
-        catalog.reach(() -> {
-            catalog.deleteEmptyFolders(location);
-            return null;
-        });
+        catalog.tidy(location, () -> catalog.deleteEmptyFolders(location));
     }
 
     /**
-     * Deletes the files that a statement has written. One that stays harms no table, so a failure is only logged.
+     * Deletes the files that a statement has written.
      *
      * @param kept texts that name the files to leave
      */
@@ -276,17 +273,15 @@ record TableFolder(LakeFolder catalog, Location location) {
                 .flatMap(text -> name.matcher(text).results())
                 .map(MatchResult::group)
                 .collect(Collectors.toSet());
-        try {
-            catalog.files()
-                    .deleteFiles(ofIcebergWriters(allFiles()).values().stream()
-                            .map(FileEntry::location)
-                            .filter(file -> name.matcher(file.fileName())
-                                    .results()
-                                    .anyMatch(found -> !keptNames.contains(found.group())))
-                            .toList());
-        } catch (IOException | TrinoException e) {
-            Logger.get(TableFolder.class).warn("Cannot delete unfinished files in %s: %s", location, e.getMessage());
-        }
+        catalog.tidy(
+                location,
+                () -> catalog.files()
+                        .deleteFiles(ofIcebergWriters(allFiles()).values().stream()
+                                .map(FileEntry::location)
+                                .filter(file -> name.matcher(file.fileName())
+                                        .results()
+                                        .anyMatch(found -> !keptNames.contains(found.group())))
+                                .toList()));
     }
 
     private void deleteFiles() {
@@ -296,19 +291,32 @@ record TableFolder(LakeFolder catalog, Location location) {
         catalog.reach(() -> {
             // The oldest version goes first, so that the table is never seen at an earlier one. A writer may add one
             // meanwhile.
-            for (List<Location> rest = versions; !rest.isEmpty(); rest = writableVersions()) {
+            for (List<Location> rest = versions; !rest.isEmpty(); rest = versionsAfterDrop()) {
                 for (Location version : rest) {
                     catalog.files().deleteFile(version);
                 }
             }
+            return null;
+        });
+        catalog.tidy(location, () -> {
             // A version that has come since is withdrawn by its writer, or is that of another program's new table.
             Map<String, FileEntry> all = allFiles();
             if (all.keySet().stream()
                     .noneMatch(path -> OWN_VERSION.matcher(path).matches())) {
                 catalog.files().deleteFiles(namedOrAboutVersions(all, own));
             }
-            return null;
         });
+    }
+
+    private List<Location> versionsAfterDrop() {
+        try {
+            return writableVersions();
+        } catch (TrinoException e) {
+            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                    "The table may or may not have been dropped, so look before repeating the statement. "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     private Map<String, FileEntry> allFiles() {

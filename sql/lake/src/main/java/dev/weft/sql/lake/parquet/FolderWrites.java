@@ -266,11 +266,10 @@ final class FolderWrites implements ConnectorMetadata {
             return;
         }
         // No other table has files of these names, so a gateway that dies among them need leave no marker of its drop.
-        folder.reach(() -> {
+        folder.tidy(table, () -> {
             folder.files().deleteFiles(dropped.files());
             folder.files().deleteFiles(dropped.markers());
             folder.deleteEmptyFolders(table);
-            return null;
         });
     }
 
@@ -325,9 +324,8 @@ final class FolderWrites implements ConnectorMetadata {
         }
     }
 
-    /** A file that stays does no harm to Weft's own readers, so a failure is only logged. */
     private void delete(Location table, Predicate<String> unwanted) {
-        try {
+        folder.tidy(table, () -> {
             List<Location> files = new ArrayList<>();
             folder.walk(table, (path, _) -> {
                 if (unwanted.test(path)) {
@@ -335,8 +333,6 @@ final class FolderWrites implements ConnectorMetadata {
                 }
             });
             folder.files().deleteFiles(files);
-        } catch (IOException | TrinoException e) {
-            Logger.get(FolderWrites.class).warn("Cannot delete unfinished files in %s: %s", table, e.getMessage());
-        }
+        });
     }
 }

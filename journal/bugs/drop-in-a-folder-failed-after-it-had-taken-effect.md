@@ -1,0 +1,16 @@
+# `DROP TABLE` in an attached folder was said to have failed although the table was gone
+
+- **Area:** files
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** the developers, as a cousin of what a tester of the clients and connectors found, on 8d073bea
+- **Reproduction:** none
+- **Test:** `OtherPeoplesFilesTest.aDropThatHasTakenEffectSucceedsAlthoughItCannotDeleteTheRows`, `OtherPeoplesFilesTest.oneThatCannotSeeWhetherAWriterOvertookItSaysSo`
+
+**How it showed.** In the first test, S3 refuses to delete the data files of an Iceberg table or of a folder of Parquet. The statement failed with the server's reason, but the table no longer existed.
+
+**Cause.** A drop takes effect when its versions or its manifest are deleted. A failure of any later step was reported as the statement's.
+
+**Fix.** Those steps go through `LakeFolder.tidy`, which only logs a failure, as the removal of a failed write's files already did. An Iceberg drop lists the versions once more, since a writer may have added one. If that listing fails, it reports an unknown outcome; the second test was not run without this fix.
+
+**Cost.** Only the gateway's log tells that the files of a dropped table are still there.
