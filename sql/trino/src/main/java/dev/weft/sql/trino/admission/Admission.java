@@ -11,8 +11,10 @@ import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.FairQueue;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
 import io.trino.spi.QueryId;
@@ -78,8 +80,17 @@ public final class Admission {
     /** The longest wait in the lane that a statement's text chose, including the time that it takes to parse. */
     private static final int WAITING_ROUNDS_MAX = 120 * ROUNDS_A_SECOND;
 
+    /**
+     * After so many rounds without a leader, nobody waits this long for a slot. Those who have one each wait for the catalog in
+     * vain, and those waits would add up.
+     */
+    static final int OUTAGE_ROUNDS = 15 * ROUNDS_A_SECOND;
+
     /** A statement that has ended is remembered for as long as Trino keeps it, for its client to ask about. */
     private static final int REMEMBERED_ROUNDS = 10 * ROUNDS_A_SECOND;
+
+    private static final String NO_MAJORITY =
+            "The catalog is unavailable, because no majority of the gateways answers; nothing was changed, and the statement can be retried";
 
     private final Map<Lane, FairQueue> lanes = new EnumMap<>(Lane.class);
     private final UserShares shares = new UserShares(System::nanoTime);
@@ -89,10 +100,13 @@ public final class Admission {
     private final Multiset<String> openByUser = HashMultiset.create();
     private final Multiset<String> bytesByUser = HashMultiset.create();
     private final LongAdder refusals = new LongAdder();
+    private final Membership membership;
     private final BackgroundLoop sweeper;
+    private int leaderlessRounds;
 
     @Inject
     Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
+        this.membership = node.membership();
         this.pace = pace;
         this.memory = memory;
         for (Lane lane : Lane.values()) {
@@ -104,7 +118,7 @@ public final class Admission {
 
     @PreDestroy
     public void close() {
-        sweeper.close();
+        sweeper.closeAndWait(Duration.ofSeconds(5));
     }
 
     /** How many statements have been turned away for want of room. */
@@ -114,12 +128,7 @@ public final class Admission {
 
     /** How many statements are waiting in a lane. */
     public synchronized long waiting() {
-        return byId.values().stream()
-                .filter(statement -> statement
-                        .ticket
-                        .filter(ticket -> !ticket.turn().isDone())
-                        .isPresent())
-                .count();
+        return byId.values().stream().filter(OpenStatement::waitsForSlot).count();
     }
 
     /** Whether a statement looks like a lookup, and comes from a user who has not sent many lately. */
@@ -319,7 +328,8 @@ public final class Admission {
         statement.query.ifPresent(query -> Thread.startVirtualThread(() -> query.fail(reason)));
     }
 
-    private void sweep() {
+    void sweep() {
+        leaderlessRounds = membership.leader().isPresent() ? 0 : Math.min(leaderlessRounds + 1, OUTAGE_ROUNDS);
         for (OpenStatement statement : byId.values()) {
             // This is read outside the lock, because it takes the engine's lock.
             long cpuMillis = statement.silentRounds > ROUNDS_A_SECOND ? cpuMillisOf(statement) : -1;
@@ -346,6 +356,8 @@ public final class Admission {
             abandon(statement);
         } else if (statement.query.isEmpty() && ++statement.waitingRounds == WAITING_ROUNDS_MAX) {
             stop(statement, refusal("Waited two minutes behind other " + statement.lane.description));
+        } else if (statement.waitsForSlot() && Math.min(statement.waitingRounds, leaderlessRounds) >= OUTAGE_ROUNDS) {
+            stop(statement, WeftError.CATALOG_UNAVAILABLE.withoutRestart(NO_MAJORITY, null));
         } else {
             boolean waitsForItsClient = statement.idleRounds >= ROUNDS_A_SECOND
                     && statement.query.filter(Admission::hasStarted).isPresent();

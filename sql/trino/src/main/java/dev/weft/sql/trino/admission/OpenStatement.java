@@ -48,4 +48,8 @@ final class OpenStatement {
         this.user = user;
         this.bytes = bytes;
     }
+
+    boolean waitsForSlot() {
+        return ticket.filter(held -> !held.turn().isDone()).isPresent();
+    }
 }
