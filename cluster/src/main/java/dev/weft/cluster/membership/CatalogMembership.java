@@ -61,6 +61,13 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
+    public boolean isDrainedGateway() {
+        return asStarted.gateway()
+                && member(asStarted.id()).isEmpty()
+                && MembershipRules.wasRemoved(catalog.latest(), asStarted.address());
+    }
+
+    @Override
     public boolean isAlive(String id) {
         return member(id).isPresent() && (id.equals(asStarted.id()) || !liveness.isDown(id));
     }

@@ -85,6 +85,11 @@ public interface Membership {
         return members().stream().filter(Member::gateway).count();
     }
 
+    /** Whether this node is a gateway that has learnt that it was removed while it seemed dead. */
+    default boolean isDrainedGateway() {
+        return false;
+    }
+
     /** Whether no member is down, so that a failure is hardly for lack of one. */
     default boolean areAllAlive() {
         return alive().size() == members().size();

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.weft.sql.spi.web.Probe;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
@@ -35,6 +39,7 @@ public final class GatewayWatchdog implements AutoCloseable {
     public GatewayWatchdog(Gateway gateway) {
         this.gateway = gateway;
         Socket socket = greet();
+        requireNotDrained(socket);
         watcher = Thread.ofPlatform().daemon().name("gateway-watchdog").start(() -> watch(socket));
     }
 
@@ -107,6 +112,22 @@ public final class GatewayWatchdog implements AutoCloseable {
             throw new IOException("it closed the connection");
         } catch (IOException e) {
             throw gateway.unreachable(socket, e);
+        }
+    }
+
+    /** Reads the headers of the first answer. Any trouble with that is left for the watcher to find. */
+    private void requireNotDrained(Socket socket) {
+        boolean drained;
+        try {
+            drained = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+                    .lines()
+                    .takeWhile(line -> !line.isEmpty())
+                    .anyMatch(line -> line.split(":", 2)[0].equalsIgnoreCase(Probe.DRAINED_HEADER));
+        } catch (IOException | UncheckedIOException _) {
+            return;
+        }
+        if (drained) {
+            throw gateway.unreachable(socket, new IOException("it has been drained"));
         }
     }
 

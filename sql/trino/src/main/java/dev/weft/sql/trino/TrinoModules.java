@@ -67,6 +67,7 @@ import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.TaskModule;
+import dev.weft.sql.trino.web.DrainedGate;
 import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RefusedRequests;
@@ -195,6 +196,7 @@ final class TrinoModules {
                 jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret()), logins));
                 jaxrsBinder(binder).bind(RefusedRequests.class);
                 jaxrsBinder(binder).bind(StartupGate.class);
+                jaxrsBinder(binder).bindInstance(new DrainedGate(node.membership()));
                 binder.bind(Audit.class).toInstance(audit);
                 binder.bind(FailedDispatchQueryFactory.class)
                         .to(FailedStatements.class)

@@ -7,5 +7,8 @@ import java.util.function.Supplier;
  * no user, table or model.
  */
 public record Probe(String path, Supplier<Answer> answer) {
+    /** Marks the answers of a gateway that has been drained, so that a client can go on to another. */
+    public static final String DRAINED_HEADER = "X-Weft-Drained";
+
     public record Answer(boolean ok, String contentType, byte[] body) {}
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.audit;
 
+import com.google.common.collect.Iterables;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Copies whatever the other gateways have of the audit log and this one lacks. So the log outlives any gateway's disk,
@@ -22,6 +25,7 @@ final class AuditMirror {
     private static final Logger LOG = Logger.get(AuditMirror.class);
     private static final Endpoint<Void, Listing> LIST = new Endpoint<>("audit.list", Void.class, Listing.class);
     private static final Endpoint<Piece, Void> READ = new Endpoint<>("audit.read", Piece.class, Void.class);
+    private static final Endpoint<Member, Void> OFFER = new Endpoint<>("audit.offer", Member.class, Void.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration ROUND_MAX = Duration.ofSeconds(3);
     private static final int PIECE_BYTES = 1 << 20;
@@ -33,10 +37,17 @@ final class AuditMirror {
     private final ClusterNode cluster;
     private final AuditFolder folder;
 
+    /** The drained gateways that have asked to be copied from since the last round. */
+    private final Set<Member> offering = ConcurrentHashMap.newKeySet();
+
     AuditMirror(ClusterNode cluster, AuditFolder folder) {
         this.cluster = cluster;
         this.folder = folder;
         cluster.rpc().handle(LIST, _ -> new Listing(folder.list()));
+        cluster.rpc().handle(OFFER, drained -> {
+            offering.add(drained);
+            return null;
+        });
         cluster.rpc()
                 .handleWithBytes(
                         READ,
@@ -51,7 +62,12 @@ final class AuditMirror {
      * files first.
      */
     synchronized void catchUp() {
-        for (Member other : cluster.membership().alive()) {
+        if (cluster.membership().isDrainedGateway()) {
+            cluster.membership().members().stream().filter(Member::gateway).forEach(this::offerTo);
+        }
+        List<Member> drained = List.copyOf(offering);
+        drained.forEach(offering::remove);
+        for (Member other : Iterables.concat(cluster.membership().alive(), drained)) {
             if (other.gateway()
                     && !other.id().equals(cluster.self().id())
                     && cluster.diskTrouble().isEmpty()) {
@@ -66,6 +82,15 @@ final class AuditMirror {
             folder.removeOldest();
         } catch (IOException e) {
             LOG.warn("Cannot remove old files of the audit log: %s", e.getMessage());
+        }
+    }
+
+    /** The members have forgotten a drained gateway, which may have events from before it learnt of that. */
+    private void offerTo(Member gateway) {
+        try {
+            cluster.rpc().call(gateway, OFFER, cluster.self(), CALL_TIMEOUT);
+        } catch (RpcException e) {
+            LOG.debug("Cannot offer the audit log to %s: %s", gateway.address(), e.getMessage());
         }
     }
 
