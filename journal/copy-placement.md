@@ -79,7 +79,7 @@ The simulation lost files in 9 of its first 1,500 schedules. In the ones we look
 old disk or a flipped bit, and we concluded that it had reported less than it had once acknowledged, while the holder
 with the last good copy was silent. Now a silent holder stays in the group until it answers, or until every lease from
 before the move has ended and the collector's own list is complete. With that one change all 10,000 schedules pass.
-The leases of a job's spools [do not count](bugs/running-job-held-up-the-drain-of-a-dead-node.md) while another holder answers, since a spool can be drawn again.
+The leases of a job's spools [do not count](bugs/running-job-held-up-the-drain-of-a-dead-node.md) while another holder answers, since a spool can be drawn again. Nor do they in [a group without files](bugs/empty-group-held-up-the-drain-of-two-dead-nodes.md).
 
 **Having a copy is not having a good one.** A move used to end once those who stay *listed* every file. One schedule rotted both staying
 copies of a file, unnoticed, while the third holder drained, and the only good copy was deleted. Now they read their copies of the

@@ -49,8 +49,9 @@ final class GroupMover {
         var regrouping =
                 new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
         for (CopyGroup group : groups) {
-            CopyGroup next =
-                    idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
+            CopyGroup next = idle.contains(group.id()) || findings.onlyHoldsUpADrain(group)
+                    ? retiring(group)
+                    : regrouping.plan(withFinders(group, findings));
             // A moving group has taken no file since its entry was written.
             long changedAt = group.revisionIn(snapshot);
             if (!next.equals(group)) {

@@ -65,9 +65,12 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
      * may have the only copy of one, since the others may have lost theirs without knowing. Former members are not waited
      * for, unless only they ever had the files: their disks may yet come back. Nor is a leaver, if all that our list lacks is
      * behind manifests that are lost, since that might never end, or is scratch, which a job keeps all night.
+     * Nobody is waited for in a retiring group that can have nothing but scratch.
      */
     List<Holder> awaitedReporters(CopyGroup group, CollectionHorizon horizon, long changedAt) {
-        if (horizon.coversAllUpTo(changedAt)) {
+        boolean retiring = group.staying().findAny().isEmpty() && isEmpty(group);
+        if (horizon.coversAllUpTo(changedAt)
+                || (retiring && live.hasReadEverything() && horizon.coversAllButUnreadAndScratchUpTo(changedAt))) {
             return List.of();
         }
         List<Holder> silent = group.holders().stream()
@@ -95,6 +98,15 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
         return live.files(group.id()).isEmpty()
                 && holdings(group).allMatch(holding -> holding.kept() == 0)
                 && finders(group).isEmpty();
+    }
+
+    /** Whether the group is empty, and has a draining holder that nobody can replace, since all its holders are silent. */
+    boolean onlyHoldsUpADrain(CopyGroup group) {
+        return isEmpty(group)
+                && group.nodes().stream().noneMatch(reports::containsKey)
+                && group.nodes().stream()
+                        .map(members::get)
+                        .anyMatch(member -> member != null && member.state() == Member.State.DRAINING);
     }
 
     /** Whether all who stay in the group have shown that they have every file on our list. */

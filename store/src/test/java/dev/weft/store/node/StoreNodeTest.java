@@ -758,6 +758,58 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aDeadNodeDrainsThoughItSharesAnEmptyGroupWithAnotherButNotWhileAWriteIsUnderWay() throws IOException {
+        start(5);
+        put(groupOfTheLastTwoNodes());
+        String dead = id(4);
+        try (var _ = store(0).openScratchLease("spool")) {
+            OpenLease write = store(0).openLease("write");
+            nodes.removeLast().cluster().close();
+            nodes.removeLast().cluster().close();
+
+            setState(Member.State.DRAINING, dead);
+            runMaintenance();
+            assertThat(Member.in(cluster.catalog().snapshot(), dead)).isPresent();
+
+            write.close();
+            runMaintenance();
+            assertThat(Member.in(cluster.catalog().snapshot(), dead))
+                    .as("the dead node")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aFileThatIsCommittedLateKeepsTheGroupOfTwoDeadNodes() throws IOException {
+        start(2);
+        try (OpenLease write = store(0).openLease("write")) {
+            FileRef file = write(write.lease(), bytes.length);
+            start(3);
+            List<String> dead = List.of(id(0), id(1));
+            nodes.removeFirst().cluster().close();
+            nodes.removeFirst().cluster().close();
+            cluster.lead(id(0));
+
+            setState(Member.State.DRAINING, dead.getFirst());
+            runMaintenance();
+            publish(write.lease(), "t", file);
+            runMaintenance();
+
+            assertThat(groupOf(file).staying().map(CopyGroup.Holder::node)).containsExactlyInAnyOrderElementsOf(dead);
+            assertThat(Member.in(cluster.catalog().snapshot(), dead.getFirst())).isPresent();
+        }
+    }
+
+    private CopyGroup groupOfTheLastTwoNodes() {
+        return new CopyGroup(
+                7,
+                2,
+                nodes.subList(nodes.size() - 2, nodes.size()).stream()
+                        .map(node -> CopyGroup.Holder.of(node.cluster().self()))
+                        .toList());
+    }
+
+    @Test
     void aDeadNodeDrainsBesideALostManifestThatItNeverHeld() throws IOException {
         start(2);
         commitUnderALostManifest("unlucky");
