@@ -39,7 +39,7 @@ public final class DamageProbe {
         } catch (UnreadableFileException e) {
             if (!e.lost()) {
                 throw new ClusterException(
-                        "Version %d cannot be read until one of %s is back: they hold %s"
+                        "Version %d cannot be read until one of %s is back: they hold %s; this can be retried"
                                 .formatted(version.number(), String.join(", ", e.machines()), part),
                         e);
             }
