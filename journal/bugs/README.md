@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 464, 439 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 469, 444 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -116,6 +116,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
 | WRONG | [A listing that named one table was empty, without an error, if the catalog was out of reach](listing-of-one-table-was-empty-in-an-outage.md) |  | fixed |
 | WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
+| WRONG | [A request to S3 or a catalog service could arrive after SETTLE WRITES had succeeded](lost-request-landed-after-the-settling.md) |  | fixed |
 | WRONG | [A MERGE doubled a row that two source rows reached through different clauses](merge-doubled-a-row-that-two-clauses-changed.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
 | WRONG | [A named window was taken for a partition by the column of that name](named-window-was-taken-for-a-partition.md) |  | fixed |
@@ -304,7 +305,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A replacement that gave a partition column another type broke an Iceberg table](replacement-with-a-retyped-partition-column-broke-the-table.md) |  | fixed |
 | LOSS | [A Parquet file that was put back into the folder that Weft wrote it for was passed over, and later deleted](returned-parquet-file-is-taken-for-a-leftover.md) |  | fixed |
 | LOSS | [ROLLBACK was confirmed though DROP TABLE had already deleted a folder of Parquet](rollback-did-not-undo-folder-writes.md) | E5 | fixed |
+| LOSS | [A search for orphans through a catalog service deleted all files of a table that had just taken the name](search-for-orphans-emptied-a-renamed-table.md) |  | fixed |
 | LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
+| LOSS | [A drop through a catalog service deleted the files of a table that was renamed meanwhile](service-drop-destroyed-a-renamed-table.md) |  | fixed |
 | LOSS | [A slow drop of a folder of Parquet deleted the manifest of the next table of that name](slow-drop-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow withdrawal of a folder of Parquet could delete the manifest of the next table of that name](slow-withdrawal-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |
@@ -365,6 +368,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
+| PROMISE | [A commit to an attached Iceberg catalog whose answer was lost was called a failure](unanswered-commit-was-called-a-failure.md) |  | fixed |
 | PROMISE | [A gateway that dies while it withdraws a new attached table leaves a table that gives errors](unconfirmed-table-outlives-its-gateway.md) |  | **open** |
 | PROMISE | [An unload refused `json` values that it used to write](unload-refused-json-that-a-cast-makes.md) |  | fixed |
 | PROMISE | [weft unload replaced a symbolic link by a file, and reset a file's permissions](unload-replaced-links-and-permissions.md) |  | fixed |
@@ -399,6 +403,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [Without a majority, a password that had been changed could still see and kill its user's queries](unchecked-password-could-kill-queries.md) |  | fixed |
 | HOLE | [A view's withheld errors and figures were served uncut as the query expired](view-leaked-as-its-query-expired.md) | G5 | fixed |
 | HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's view, and read with the administrator's rights](view-lent-its-rights-to-anothers-view.md) |  | fixed |
+| HOLE | [A view in an attached catalog service ran with the rights of whichever user it named](view-of-a-service-ran-as-any-user.md) |  | fixed |
 | HOLE | [A view over a closed view of `VALUES` showed its hidden rows in plans and statistics](view-of-values-hid-nothing.md) | G15 | fixed |
 | PROMISE | [The audit log lost the events that it was writing if memory ran out just then](audit-writer-lost-what-it-had-taken.md) |  | fixed |
 | PROMISE | [`weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment](carriage-return-did-not-end-a-comment.md) | J5 | fixed |

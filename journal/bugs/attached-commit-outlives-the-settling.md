@@ -15,7 +15,7 @@
 A record goes when its commit ends. Every two seconds each gateway also removes those of its own that no running commit holds, which covers a failed removal, a record that arrived late and an earlier process, and those of gateways that were removed.
 The records are exempt from the catalog's quota, since there is at most one for each running statement, and backups leave them out. For Iceberg, the settling could instead have committed an empty change that makes the older commit lose, but Iceberg then tries again on the newer version.
 On three real nodes, a gateway was paused twice and killed once in the midst of such a commit. Each time the settling failed until the gateway was back, and what a look then saw did not change.
-We rely on the storage not to carry out a request long after it has failed or its sender has ended. Nothing on our side can call such a request back.
+A request that has failed, or whose sender has ended, cannot be called back, and [is now waited out](lost-request-landed-after-the-settling.md).
 
 **Cost.** Two commits in the cluster's catalog for each one to an attached catalog, and short-lived keys under `committing/`. A paused gateway cannot be told from a dead one, so if one dies in the midst of such a commit, that user cannot settle until it is started again or drained.
 Nor can she while a long one of her own is running, such as `expire_snapshots`.

@@ -17,6 +17,6 @@ public final class LakePlugin implements Plugin {
 
     @Override
     public Iterable<ConnectorFactory> getConnectorFactories() {
-        return List.of(new IcebergFactory(), new ParquetFactory());
+        return List.of(new UnansweredCommits(new IcebergFactory()), new UnansweredCommits(new ParquetFactory()));
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.sql.trino;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
@@ -103,7 +104,7 @@ public final class SqlEngine implements AutoCloseable {
             ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
-        var attachedCommits = new AttachedCommits(node.catalog(), node.self().id());
+        var attachedCommits = new AttachedCommits(node.catalog(), node.self().id(), Clock.SYSTEM);
         OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());
         var lake = new LakeConnectors(access, credentials, scopes.outcomes(), settings.directory());

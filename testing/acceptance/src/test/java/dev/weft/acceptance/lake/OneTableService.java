@@ -7,19 +7,26 @@ import com.sun.net.httpserver.HttpServer;
 import dev.weft.harness.Command;
 import dev.weft.harness.PortRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** As much of Iceberg's REST catalog as it takes to read and drop one table on S3, which is called {@code main.t}. */
 final class OneTableService implements AutoCloseable {
-    private static final String TABLE = "/v1/namespaces/main/tables/t";
+    /** In place of a status, this breaks the connection. */
+    static final int NO_ANSWER = 0;
+
+    private static final String TABLES = "/v1/namespaces/main/tables";
+    private static final String TABLE = TABLES + "/t";
 
     private static final Pattern EXPECTED_SNAPSHOT =
             Pattern.compile("\"assert-ref-snapshot-id\",\"ref\":\"main\",\"snapshot-id\":(\\d+)");
@@ -28,7 +35,8 @@ final class OneTableService implements AutoCloseable {
     private final PortRange ports = PortRange.claim(1);
     private final Map<String, String> answers;
     private final HttpServer server;
-    private final AtomicReference<String> afterNextLoad = new AtomicReference<>();
+    private final Map<String, Runnable> events = new ConcurrentHashMap<>();
+    private volatile OptionalInt failure = OptionalInt.empty();
 
     /** @param version the file of the table's current version, below the bucket {@code lake} */
     OneTableService(Path version) throws IOException {
@@ -37,8 +45,8 @@ final class OneTableService implements AutoCloseable {
                 "{\"defaults\": {}, \"overrides\": {}}",
                 "/v1/namespaces/main",
                 "{\"namespace\": [\"main\"]}",
-                "/v1/namespaces/main/tables",
-                "{\"identifiers\": [{\"namespace\": [\"main\"], \"name\": \"t\"}]}",
+                "/v1/namespaces",
+                "{\"namespaces\": [[\"main\"]]}",
                 "/v1/namespaces/main/views",
                 "{\"identifiers\": []}",
                 TABLE,
@@ -51,10 +59,42 @@ final class OneTableService implements AutoCloseable {
 
     /** Adds a second table, which can only be looked at. */
     void alsoList(String table, Path version) throws IOException {
-        answers.put("/v1/namespaces/main/tables/" + table, description(version));
-        answers.compute(
-                "/v1/namespaces/main/tables",
-                (_, list) -> list.replace("}]", "}, {\"namespace\": [\"main\"], \"name\": \"%s\"}]".formatted(table)));
+        list(table, description(version));
+    }
+
+    private void list(String table, String description) {
+        answers.put(TABLES + "/" + table, description);
+    }
+
+    private String listing() {
+        return answers.keySet().stream()
+                .filter(path -> path.startsWith(TABLES + "/"))
+                .map(path -> "{\"namespace\": [\"main\"], \"name\": \"%s\"}".formatted(path.replace(TABLES + "/", "")))
+                .collect(Collectors.joining(", ", "{\"identifiers\": [", "]}"));
+    }
+
+    /** Gives the table another name, and its name to the table with the given version. */
+    void swap(String newName, Path successor) {
+        try {
+            list(newName, answers.put(TABLE, description(successor)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Has something happen once a drop has been asked for, and before it is made. */
+    void beforeDrop(Runnable event) {
+        events.put("DELETE " + TABLE, event);
+    }
+
+    /** Has something happen while the next list of the tables is on its way. */
+    void afterListing(Runnable event) {
+        events.put("GET " + TABLES, event);
+    }
+
+    /** From now on, each request for a change gets this status. A drop is still made. */
+    void answerChangesWith(int status) {
+        failure = OptionalInt.of(status);
     }
 
     /** Stands for another writer's commit. */
@@ -63,7 +103,8 @@ final class OneTableService implements AutoCloseable {
     }
 
     void advanceAfterNextLoadTo(Path version) throws IOException {
-        afterNextLoad.set(description(version));
+        String next = description(version);
+        events.put("GET " + TABLE, () -> answers.put(TABLE, next));
     }
 
     private static String description(Path version) throws IOException {
@@ -82,11 +123,9 @@ final class OneTableService implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
-            if (exchange.getRequestMethod().equals("DELETE")) {
-                drop(String.valueOf(exchange.getRequestURI().getQuery()).contains("purgeRequested=true"));
-                exchange.sendResponseHeaders(204, -1);
-                return;
-            }
+            String known = path.equals(TABLES) ? listing() : answers.get(path);
+            Optional.ofNullable(events.remove(exchange.getRequestMethod() + " " + path))
+                    .ifPresent(Runnable::run);
             if (isStaleCommit(new String(exchange.getRequestBody().readAllBytes(), UTF_8))) {
                 send(
                         exchange,
@@ -94,11 +133,19 @@ final class OneTableService implements AutoCloseable {
                         "{\"error\": {\"message\": \"main has changed\", \"type\": \"Conflict\", \"code\": 409}}");
                 return;
             }
-            String known = path.equals("/v1/namespaces") ? "{\"namespaces\": [[\"main\"]]}" : answers.get(path);
-            if (path.equals(TABLE) && afterNextLoad.getAndSet(null) instanceof String next) {
-                answers.put(TABLE, next);
+            boolean drops = known != null && exchange.getRequestMethod().equals("DELETE");
+            if (drops) {
+                drop(path, String.valueOf(exchange.getRequestURI().getQuery()).contains("purgeRequested=true"));
             }
-            if (known == null) {
+            if (failure.isPresent()
+                    && known != null
+                    && (drops || exchange.getRequestMethod().equals("POST"))) {
+                if (failure.getAsInt() != NO_ANSWER) {
+                    exchange.sendResponseHeaders(failure.getAsInt(), -1);
+                }
+            } else if (drops) {
+                exchange.sendResponseHeaders(204, -1);
+            } else if (known == null) {
                 send(exchange, 404, "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}");
             } else {
                 send(exchange, 200, known);
@@ -119,9 +166,8 @@ final class OneTableService implements AutoCloseable {
     }
 
     /** Like some real services, it empties the table's whole folder when it is asked to purge the table. */
-    private void drop(boolean purge) {
-        answers.remove(TABLE);
-        answers.put("/v1/namespaces/main/tables", "{\"identifiers\": []}");
+    private void drop(String path, boolean purge) {
+        answers.remove(path);
         if (purge) {
             Command.run("rm", "-r", folder.toString()).orThrow();
         }

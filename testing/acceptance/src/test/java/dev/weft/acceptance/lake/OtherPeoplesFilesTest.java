@@ -898,6 +898,109 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"listed", "sent"})
+    void aTableThatIsRenamedDuringADropOfItsNameKeepsItsFiles(String moment) throws IOException {
+        try (var lake = Warehouse.attach("swapped_" + moment, "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("CREATE TABLE successor AS SELECT 2 x");
+            Path successor = lake.folder().resolve("successor/metadata/v1.metadata.json");
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment(moment, keys(relay.endpoint())));
+                String drop = "DROP TABLE %s.main.t".formatted(moment);
+                if (moment.equals("sent")) {
+                    service.beforeDrop(() -> service.swap("kept", successor));
+                    lake.execute(drop);
+                } else {
+                    relay.hold(Pattern.compile("list-type="));
+                    var dropping = CompletableFuture.runAsync(() -> lake.execute(drop), Thread::startVirtualThread);
+                    Await.until("the drop lists the table's files", relay::isHolding);
+                    service.swap("kept", successor);
+                    relay.release();
+                    assertThatThrownBy(dropping::join).hasMessageContaining("Another table took the name");
+                    assertThat(lake.session().column("TABLE listed.main.t")).containsExactly(2);
+                }
+                assertThat(lake.session().column("TABLE %s.main.kept".formatted(moment)))
+                        .containsExactly(1);
+            }
+        }
+    }
+
+    @Test
+    void aTableThatTakesTheNameDuringASearchForOrphansKeepsItsFiles() throws IOException {
+        try (var lake = Warehouse.attach("usurped", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("CREATE TABLE successor AS SELECT 2 x");
+            for (Path file : filesIn(lake.folder())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            }
+            Map<String, Integer> files = lake.files();
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("usurped", keys(s3.endpoint())));
+                service.afterListing(
+                        () -> service.swap("kept", lake.folder().resolve("successor/metadata/v1.metadata.json")));
+
+                lake.refuses("ALTER TABLE usurped.main.t EXECUTE remove_orphan_files", "Another table took the name");
+            }
+            assertThat(lake.files()).isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aTableThatIsRegisteredTwiceOutlivesTheDropOfOneName() throws IOException {
+        try (var lake = Warehouse.attach("twinned", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path version = lake.folder().resolve("t/metadata/v1.metadata.json");
+            try (var service = new OneTableService(version)) {
+                service.alsoList("twin", version);
+                lake.execute(service.attachment("twinned", keys(s3.endpoint())));
+
+                lake.execute("DROP TABLE twinned.main.t");
+                assertThat(lake.session().column("TABLE twinned.main.twin")).containsExactly(1);
+
+                lake.execute("DROP TABLE twinned.main.twin");
+                assertThat(version).doesNotExist();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {OneTableService.NO_ANSWER, 503, 504})
+    void aChangeThatItsServiceDoesNotAnswerIsInDoubt(int status) throws IOException {
+        String name = "unanswered" + status;
+        try (var lake = Warehouse.attach(name, "iceberg", "s3");
+                Sql writer = Sql.connect(cluster.jdbcUrl(0), name)) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment(name, keys(s3.endpoint())));
+                service.answerChangesWith(status);
+
+                for (String change : List.of("INSERT INTO %s.main.t VALUES 2", "DROP TABLE %s.main.t")) {
+                    assertThatThrownBy(() -> writer.run(change.formatted(name)), change)
+                            .hasMessageContaining("may or may not have been made");
+                }
+            }
+        }
+    }
+
+    /** The commit's request is lost on its way, and the client makes no second attempt. */
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "parquet"})
+    void aUserCannotSettleWhileTheRequestOfACommitCanStillArrive(String kind) throws IOException {
+        String name = "unsettled_" + kind;
+        try (var lake = Warehouse.attach("unsettled", kind, "s3");
+                var network = new HoldingRelay(s3.endpoint());
+                Sql writer = Sql.connect(cluster.jdbcUrl(0), name)) {
+            lake.execute("CREATE CATALOG %s USING %s WITH (location = '%s'%s, \"s3.max-error-retries\" = '1')"
+                    .formatted(name, kind, lake.location(), keys(network.endpoint())));
+            network.loseOnce(Pattern.compile("PUT \\S*(metadata|_weft_files).json"));
+
+            assertThatThrownBy(() -> writer.run("CREATE TABLE %s.main.t AS SELECT 1 x".formatted(name)))
+                    .hasMessageContaining("may or may not");
+            assertThatThrownBy(() -> writer.run("SETTLE WRITES")).hasMessageContaining("not known yet");
+        }
+    }
+
     @Test
     void aTableLeavesItsCatalogServiceWithItsFiles() throws IOException {
         try (var lake = Warehouse.attach("leaving", "iceberg", "s3")) {

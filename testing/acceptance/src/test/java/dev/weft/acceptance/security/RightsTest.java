@@ -50,6 +50,32 @@ final class RightsTest {
     }
 
     @Test
+    void aViewOfACatalogServiceReadsOnlyItsOwnCatalog() throws IOException {
+        try (var service = new ViewService()) {
+            String secret = "SELECT x FROM weft.main.salaries";
+            service.add("claimed", secret, "\"trino.run-as-owner\": \"admin\"");
+            service.add("invoked", secret, "");
+            service.add("source", "SELECT CAST('open' AS varchar) x", "");
+            service.add("honest", "SELECT x FROM served.main.source", "\"trino.run-as-owner\": \"a stranger\"");
+            Sql reader = user("lakeside");
+            run(
+                    admin,
+                    "CREATE TABLE salaries AS SELECT CAST('secret' AS varchar) x",
+                    ("CREATE CATALOG served USING iceberg WITH (\"iceberg.catalog.type\" = 'rest',"
+                                    + " \"iceberg.rest-catalog.uri\" = '%s', \"s3.region\" = 'us-east-1')")
+                            .formatted(service.address()));
+            denied(reader, "TABLE served.main.honest");
+            admin.run("GRANT SELECT ON CATALOG served TO lakeside");
+
+            denied(reader, "TABLE served.main.claimed");
+            // Otherwise an administrator's view or model over it would pass the rows on.
+            denied(admin, "TABLE served.main.invoked");
+            assertThat(reader.column("TABLE served.main.honest")).containsExactly("open");
+            admin.run("DROP CATALOG served");
+        }
+    }
+
+    @Test
     void aSchemaThatIsRenamedWithCapitalsKeepsItsOwnerAndGrants() {
         Sql owner = creator("renamer");
         Sql reader = creator("onlooker");

@@ -82,7 +82,7 @@ public record ChangeMarkers(LakeFolder catalog, Location folder) {
                 catalog.files().newOutputFile(marker).create().close();
                 return null;
             });
-            return unsettled.watch(change);
+            return unsettled.watch(change::get);
         } finally {
             if (unsettled.any()) {
                 Logger.get(ChangeMarkers.class).warn("%s stays, since a request of its change may yet arrive", marker);

@@ -1,7 +1,6 @@
 package dev.weft.sql.lake.folder;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
@@ -11,20 +10,26 @@ import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
 
 /**
- * Counts the requests to write or delete on S3 that were sent and may yet take effect. The client repeats a request that got no answer, and
+ * Counts the requests to write or delete on S3 or in Glue that were sent and may yet take effect. The client repeats a request that got no answer, and
  * tells its caller only how the last attempt went, while the first may still be on its way.
  */
-final class UnsettledWrites {
+public final class UnsettledWrites {
     private static final ScopedValue<UnsettledWrites> CURRENT = ScopedValue.newInstance();
 
     private final AtomicInteger count = new AtomicInteger();
 
-    /** Does some work, and counts the requests that it makes on this thread. */
-    <T> T watch(Supplier<T> work) {
-        return ScopedValue.where(CURRENT, this).call(work::get);
+    /** Does some work, and counts the requests that it makes on this thread. Whoever watches the caller counts them too. */
+    public <T, X extends Throwable> T watch(ScopedValue.CallableOp<T, X> work) throws X {
+        try {
+            return ScopedValue.where(CURRENT, this).call(work);
+        } finally {
+            if (CURRENT.isBound()) {
+                CURRENT.get().count.addAndGet(count.get());
+            }
+        }
     }
 
-    boolean any() {
+    public boolean any() {
         return count.get() > 0;
     }
 

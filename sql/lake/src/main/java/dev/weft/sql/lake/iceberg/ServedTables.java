@@ -2,6 +2,7 @@ package dev.weft.sql.lake.iceberg;
 
 import static com.google.inject.multibindings.MapBinder.newMapBinder;
 
+import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Binder;
 import com.google.inject.Key;
@@ -9,6 +10,7 @@ import com.google.inject.Provider;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.Overlay;
 import io.airlift.configuration.AbstractConfigurationAwareModule;
+import io.airlift.log.Logger;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
@@ -33,14 +35,20 @@ import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.TableNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.ForbiddenException;
 
 /**
  * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by folder in
@@ -56,6 +64,11 @@ final class ServedTables extends AbstractConfigurationAwareModule {
 
     /** Amazon's S3 Tables keeps each table in a bucket of its own with this ending, which only the service can list or empty. */
     private static final String MANAGED_BUCKET = "--table-s3";
+
+    private static final int READS_AT_ONCE = 8;
+
+    /** A table that the service was told to forget, and the files that are its own. */
+    private record Forgotten(SchemaTableName name, String identity, TrinoFileSystem files, List<Location> own) {}
 
     private Provider<TrinoCatalogFactory> catalogs;
     private Provider<IcebergFileSystemFactory> fileSystems;
@@ -88,7 +101,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
     ConnectorMetadata guard(ConnectorMetadata metadata) {
         return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
             if (method.getName().equals("dropTable")) {
-                dropTable(metadata, (ConnectorSession) arguments[0], (ConnectorTableHandle) arguments[1]);
+                dropTables(metadata, (ConnectorSession) arguments[0], List.of((ConnectorTableHandle) arguments[1]));
                 return null;
             }
             if (method.getName().equals("dropSchema") && (boolean) arguments[2]) {
@@ -132,6 +145,12 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                 return null;
             }
             if (method.getName().equals("listFiles") && SEEKING_ORPHANS.isBound()) {
+                // The connector knows which files are in use only for the table that had the name when it began.
+                if (!arguments[0].equals(Location.of(SEEKING_ORPHANS.get().location()))) {
+                    throw new TrinoException(
+                            StandardErrorCode.TRANSACTION_CONFLICT,
+                            "Another table took the name while the statement ran, so no file was deleted");
+                }
                 return LakeFolder.iterate(
                         ServedFolder.of(files, SEEKING_ORPHANS.get()).filesOfIcebergWriters());
             }
@@ -160,13 +179,16 @@ final class ServedTables extends AbstractConfigurationAwareModule {
     }
 
     private Lodgers<SchemaTableName> lodgersOf(ConnectorSession session, IcebergTableExecuteHandle host) {
+        List<SchemaTableName> others = listedTables(session).stream()
+                .filter(table -> !table.equals(host.schemaTableName()))
+                .toList();
+        return new Lodgers<>(
+                Location.of(host.tableLocation()), others, table -> List.of(currentVersion(session, table)));
+    }
+
+    private List<SchemaTableName> listedTables(ConnectorSession session) {
         try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-            List<SchemaTableName> others =
-                    catalogs.get().create(session.getIdentity()).listIcebergTables(session, List.of()).stream()
-                            .filter(table -> !table.equals(host.schemaTableName()))
-                            .toList();
-            return new Lodgers<>(
-                    Location.of(host.tableLocation()), others, table -> List.of(currentVersion(session, table)));
+            return catalogs.get().create(session.getIdentity()).listIcebergTables(session, List.of());
         }
     }
 
@@ -190,37 +212,96 @@ final class ServedTables extends AbstractConfigurationAwareModule {
     }
 
     /**
+     * A service drops by name, and two names can stand for one table. So a table that it was told to forget may still be listed: it
+     * was registered twice, or was renamed just before. Its files then stay.
+     */
+    private void dropTables(ConnectorMetadata metadata, ConnectorSession session, List<ConnectorTableHandle> tables) {
+        List<Forgotten> forgotten = new ArrayList<>();
+        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+            try {
+                tables.forEach(table -> forget(metadata, session, table).ifPresent(forgotten::add));
+            } finally {
+                deleteUnlessListed(session, forgotten);
+            }
+        }
+    }
+
+    /**
      * The service is only told to forget the table, since one that is asked to delete its files may empty the whole folder. A damaged
      * table cannot say which files are its own, and a copy names those of its original, so all their files stay.
      */
-    private void dropTable(ConnectorMetadata metadata, ConnectorSession session, ConnectorTableHandle handle) {
+    private Optional<Forgotten> forget(
+            ConnectorMetadata metadata, ConnectorSession session, ConnectorTableHandle handle) {
+        TrinoCatalog catalog = catalogs.get().create(session.getIdentity());
         if (handle instanceof CorruptedIcebergTableHandle damaged) {
-            try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-                catalogs.get().create(session.getIdentity()).unregisterTable(session, damaged.schemaTableName());
-            }
-            return;
+            catalog.unregisterTable(session, damaged.schemaTableName());
+            return Optional.empty();
         }
         var named = (IcebergTableHandle) handle;
         if (Location.of(named.getTableLocation()).host().orElse("").endsWith(MANAGED_BUCKET)) {
             metadata.dropTable(session, handle);
-            return;
+            return Optional.empty();
         }
-        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-            TrinoCatalog catalog = catalogs.get().create(session.getIdentity());
-            BaseTable table = catalog.loadTable(session, named.getSchemaTableName());
-            TrinoFileSystem files = files(session, Optional.of(IcebergTableCredentials.forFileIO(table.io())));
-            TableMetadata version = table.operations().current();
-            List<Location> own = isCopy(version)
-                    ? List.of()
-                    : ServedFolder.of(files, version).filesOf(version);
-            catalog.unregisterTable(session, named.getSchemaTableName());
-            files.deleteFiles(own);
+        SchemaTableName name = named.getSchemaTableName();
+        BaseTable table = catalog.loadTable(session, name);
+        TrinoFileSystem files = files(session, Optional.of(IcebergTableCredentials.forFileIO(table.io())));
+        TableMetadata version = table.operations().current();
+        List<Location> own;
+        try {
+            own = isCopy(version) ? List.of() : ServedFolder.of(files, version).filesOf(version);
         } catch (IOException e) {
             throw new TrinoException(
-                    IcebergErrorCode.ICEBERG_FILESYSTEM_ERROR,
-                    "Cannot list or delete the files in " + named.getTableLocation(),
-                    e);
+                    IcebergErrorCode.ICEBERG_FILESYSTEM_ERROR, "Cannot list the files in " + version.location(), e);
         }
+        if (!identityOf(currentVersion(session, name)).equals(identityOf(version))) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "Another table took the name " + name + " while the statement ran, and was not dropped");
+        }
+        catalog.unregisterTable(session, name);
+        return Optional.of(new Forgotten(name, identityOf(version), files, own));
+    }
+
+    /** The tables are gone by now, so a failure only leaves their files, and must not be taken for a refusal. */
+    private void deleteUnlessListed(ConnectorSession session, List<Forgotten> tables) {
+        if (tables.stream().allMatch(table -> table.own().isEmpty())) {
+            return;
+        }
+        try {
+            Set<String> listed = listedTables(session).stream()
+                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, name -> identityOf(session, name)))
+                    .flatMap(Optional::stream)
+                    .collect(Collectors.toSet());
+            for (Forgotten table : tables) {
+                if (!listed.contains(table.identity())) {
+                    table.files().deleteFiles(table.own());
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            Logger.get(ServedTables.class)
+                    .warn(
+                            "Dropped %s, but files stay: %s",
+                            tables.stream().map(Forgotten::name).toList(), e.getMessage());
+        }
+    }
+
+    /** Returns nothing for a table that is gone, or that is closed to our keys, as the dropped one was not. */
+    private Optional<String> identityOf(ConnectorSession session, SchemaTableName table) {
+        try {
+            return Optional.of(identityOf(currentVersion(session, table)));
+        } catch (RuntimeException e) {
+            if (Throwables.getCausalChain(e).stream()
+                    .anyMatch(
+                            cause -> cause instanceof TableNotFoundException || cause instanceof ForbiddenException)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** The oldest tables have no UUID. */
+    private static String identityOf(TableMetadata table) {
+        return Objects.requireNonNullElse(table.uuid(), table.location());
     }
 
     /** The connector would drop them in its own way. It refuses a schema that has others below it, which is then left as it is. */
@@ -239,7 +320,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                             metadata.getTableHandle(session, table.tableName(), Optional.empty(), Optional.empty()))
                     .filter(Objects::nonNull)
                     .toList();
-            tables.forEach(table -> dropTable(metadata, session, table));
+            dropTables(metadata, session, tables);
         }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.spi.statement.LongWait;
@@ -100,7 +101,7 @@ final class TableCommitterTest {
     @Test
     void aCommitThatWaitsForItsClientLetsOthersHaveTheTable() {
         WriteOutcomes outcomes = new WriteOutcomes(
-                node.catalog(), new AttachedCommits(node.catalog(), node.self().id()), () -> 0);
+                node.catalog(), new AttachedCommits(node.catalog(), node.self().id(), Clock.SYSTEM), () -> 0);
         ConnectorSession session = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> "silent");
         Runnable duringTheWait = () -> {
             // Without its turn, this insert would go ahead only after thirty seconds.

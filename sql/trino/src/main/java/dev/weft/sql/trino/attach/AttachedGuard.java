@@ -46,12 +46,15 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
         if (check.startsWith("checkCanShow")) {
             return null;
         }
-        Permissions user = access.permissions(
-                ((ConnectorSecurityContext) arguments[0]).getIdentity().getUser());
+        String login = ((ConnectorSecurityContext) arguments[0]).getIdentity().getUser();
+        Permissions user = access.permissions(login);
         if (method.getReturnType() == boolean.class) {
             return user.isAdministrator();
         }
         Privilege needed = GRANTABLE.get(check);
+        if (needed == Privilege.SELECT && new AttachedViews(catalog).runAs(login)) {
+            return null;
+        }
         Permissions.require(
                 needed == Privilege.SELECT || !readOnly,
                 "change the catalog " + catalog + ", which was attached as read_only");

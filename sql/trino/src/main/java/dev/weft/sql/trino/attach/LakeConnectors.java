@@ -41,6 +41,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -182,14 +183,20 @@ public final class LakeConnectors implements Plugin {
                 return Overlay.of(
                         Connector.class,
                         connector,
-                        new Guarded(connector, AttachedGuard.of(catalog, readOnly, access), access, outcomes));
+                        new Guarded(
+                                connector,
+                                AttachedGuard.of(catalog, readOnly, access),
+                                new AttachedViews(catalog),
+                                access,
+                                outcomes));
             } catch (RuntimeException e) {
                 throw refusal(e, properties);
             }
         }
     }
 
-    private record Guarded(Connector base, ConnectorAccessControl guard, Access access, WriteOutcomes outcomes)
+    private record Guarded(
+            Connector base, ConnectorAccessControl guard, AttachedViews views, Access access, WriteOutcomes outcomes)
             implements Connector {
         @Override
         public ConnectorAccessControl getAccessControl() {
@@ -212,7 +219,8 @@ public final class LakeConnectors implements Plugin {
                     access.permissions(session.getUser())
                             .requireAdministrator("replace a table in an attached catalog");
                 }
-                return Overlay.call(metadata, method, arguments);
+                Object result = Overlay.call(metadata, method, arguments);
+                return access.enforced() && result instanceof Optional<?> found ? found.map(views::confine) : result;
             });
         }
 

@@ -5,6 +5,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.trino.attach.AttachedViews;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
 import io.trino.spi.connector.CatalogSchemaRoutineName;
 import io.trino.spi.connector.CatalogSchemaTableName;
@@ -55,7 +56,8 @@ public final class SystemGuard extends DefaultSystemAccessControl {
 
     @Override
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
-        if (OPEN_CATALOGS.contains(catalog)) {
+        if (OPEN_CATALOGS.contains(catalog)
+                || new AttachedViews(catalog).runAs(context.getIdentity().getUser())) {
             return true;
         }
         // To answer no for want of a majority would leave the catalog out of listings without a word.

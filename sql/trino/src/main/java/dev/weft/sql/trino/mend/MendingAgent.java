@@ -59,7 +59,7 @@ public final class MendingAgent implements ClassFileTransformer {
             List.of("io/trino/orc/", "io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
     private static final List<String> LAKE_CLASSES =
-            List.of("IcebergMends", "OrcMends", "ReplacementMends", "SchemaMends", "TruncationMends");
+            List.of("IcebergMends", "OrcMends", "ReplacementMends", "SchemaMends", "ServiceMends", "TruncationMends");
 
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
 

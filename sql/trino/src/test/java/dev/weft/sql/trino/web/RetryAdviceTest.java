@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.connector.scope.AttachedCommits;
@@ -22,7 +23,8 @@ final class RetryAdviceTest {
     private static final ConnectorSession SESSION = Reflection.newProxy(ConnectorSession.class, (_, _, _) -> QUERY);
 
     private final Catalog catalog = new MemoryCluster().addNode().catalog();
-    private final WriteOutcomes outcomes = new WriteOutcomes(catalog, new AttachedCommits(catalog, "unused"), () -> 0);
+    private final WriteOutcomes outcomes =
+            new WriteOutcomes(catalog, new AttachedCommits(catalog, "unused", Clock.SYSTEM), () -> 0);
     private final RetryAdvice advice = new RetryAdvice(outcomes);
 
     RetryAdviceTest() {

@@ -24,7 +24,7 @@ import java.util.concurrent.locks.LockSupport;
  * rewrites the user's fence, a key in the catalog. Each statement's commit requires that the fence is unchanged,
  * and is sent only if the client has listened since it last changed. No clock is involved, so this holds also for a
  * commit that is delayed in a paused gateway or in the network. A commit to an attached catalog cannot be stopped once
- * it has begun, so the statement succeeds only when those of the user's {@link AttachedCommits} have ended.
+ * it has begun, so the statement succeeds only when those of the user's {@link AttachedCommits} can no longer take effect.
  */
 public record SettleWrites(Catalog catalog) implements Extension, Command {
     private static final String FENCES = "settled/";
@@ -83,13 +83,19 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
 
     /** Waits for the commits that are recorded now. Those that follow have passed the new fence. */
     void awaitAttachedCommits(String user, Deadline deadline) {
-        Map<String, Member> awaited = AttachedCommits.of(catalog.snapshot(), user);
+        Map<String, Optional<Member>> awaited = AttachedCommits.of(catalog.snapshot(), user);
         while (!awaited.isEmpty()) {
             if (deadline.passed() || Thread.currentThread().isInterrupted()) {
+                String gateway = awaited.values()
+                        .iterator()
+                        .next()
+                        .map(member -> "the gateway at " + member.address())
+                        .orElse("a former gateway");
                 throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                        ("The outcome of a write is not known yet: the gateway at %s has begun to commit it in an attached catalog."
-                                        + " Send SETTLE WRITES again; if that gateway is down, first start it or drain it")
-                                .formatted(awaited.values().iterator().next().address()),
+                        ("The outcome of a write is not known yet: %s has begun to commit it in an attached catalog."
+                                        + " Send SETTLE WRITES again; if that gateway is down, first start it or drain it."
+                                        + " A commit that got no answer, or whose gateway ended, is waited for %d minutes")
+                                .formatted(gateway, AttachedCommits.IN_FLIGHT_MAX.toMinutes()),
                         null);
             }
             LockSupport.parkNanos(LOOK_INTERVAL.toNanos());

@@ -17,9 +17,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.procedure.Procedure;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentMap;
@@ -41,11 +39,8 @@ public final class WriteOutcomes {
     /** How often a commit that waits for its client looks again. */
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(20);
 
-    /** The methods of a connector's metadata that commit a change. */
     private static final Pattern COMMITTING =
             Pattern.compile("(finish|create|drop|rename|set|add|truncate|execute)[A-Z].*");
-
-    private static final MethodHandle CALL_ATTACHED = findCallAttached();
 
     /** What a statement has changed. */
     public enum Outcome {
@@ -116,35 +111,9 @@ public final class WriteOutcomes {
         return aroundCommits(metadata, this::commitAttached);
     }
 
-    /** Records each call of such a connector's procedure as a commit. One of its parameters must be the session. */
+    /** Records each call of such a connector's procedure as a commit. */
     public Procedure witnessingAttached(Procedure procedure) {
-        MethodHandle original = procedure.getMethodHandle();
-        MethodHandle witnessed = MethodHandles.insertArguments(CALL_ATTACHED, 0, this, original)
-                .asCollector(Object[].class, original.type().parameterCount())
-                .asType(original.type());
-        return new Procedure(
-                procedure.getSchema(),
-                procedure.getName(),
-                procedure.getArguments(),
-                witnessed,
-                procedure.requiresNamedArguments());
-    }
-
-    private void callAttached(MethodHandle procedure, Object[] arguments) throws Throwable {
-        int session = procedure.type().parameterList().indexOf(ConnectorSession.class);
-        commitAttached((ConnectorSession) arguments[session], () -> procedure.invokeWithArguments(arguments));
-    }
-
-    private static MethodHandle findCallAttached() {
-        try {
-            return MethodHandles.lookup()
-                    .findVirtual(
-                            WriteOutcomes.class,
-                            "callAttached",
-                            MethodType.methodType(void.class, MethodHandle.class, Object[].class));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
-        }
+        return Overlay.around(procedure, this::commitAttached);
     }
 
     private Object commitAttached(ConnectorSession session, ScopedValue.CallableOp<Object, Throwable> commit)
@@ -167,15 +136,15 @@ public final class WriteOutcomes {
         });
     }
 
-    private interface Surrounding {
-        Object run(ConnectorSession session, ScopedValue.CallableOp<Object, Throwable> commit) throws Throwable;
+    /** Whether a method of a connector's metadata commits a change. */
+    public static boolean commits(Method method) {
+        return COMMITTING.matcher(method.getName()).matches();
     }
 
-    private static ConnectorMetadata aroundCommits(ConnectorMetadata metadata, Surrounding surrounding) {
+    private static ConnectorMetadata aroundCommits(ConnectorMetadata metadata, Overlay.Surrounding surrounding) {
         return Reflection.newProxy(
                 ConnectorMetadata.class,
-                (_, method, arguments) -> COMMITTING.matcher(method.getName()).matches()
-                                && arguments[0] instanceof ConnectorSession session
+                (_, method, arguments) -> commits(method) && arguments[0] instanceof ConnectorSession session
                         ? surrounding.run(session, () -> Overlay.call(metadata, method, arguments))
                         : Overlay.call(metadata, method, arguments));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
@@ -15,8 +16,11 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.spi.statement.LongWait;
+import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.procedure.Procedure;
@@ -43,6 +47,8 @@ final class WriteOutcomesTest {
     private final ClusterNode other = cluster.addNode();
     private final Catalog catalog = other.catalog();
     private volatile boolean cutOff;
+    private volatile long waitedNanos;
+    private final Clock clock = Reflection.newProxy(Clock.class, (_, _, _) -> waitedNanos);
     private final AttachedCommits attachedCommits = new AttachedCommits(
             Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
                 if (cutOff && !method.getName().equals("latest")) {
@@ -50,7 +56,8 @@ final class WriteOutcomesTest {
                 }
                 return Overlay.call(catalog, method, arguments);
             }),
-            gateway);
+            gateway,
+            clock);
     private final Semaphore looksAtClock = new Semaphore(0);
     private volatile long nowNanos;
     private boolean stored;
@@ -119,7 +126,7 @@ final class WriteOutcomesTest {
                 Catalog.class,
                 (_, method, arguments) ->
                         method.getName().equals("latest") ? stale : Overlay.call(catalog, method, arguments));
-        WriteOutcomes behind = new WriteOutcomes(lagging, new AttachedCommits(lagging, gateway), () -> 0);
+        WriteOutcomes behind = new WriteOutcomes(lagging, new AttachedCommits(lagging, gateway, clock), () -> 0);
         behind.replied(ANN, "first");
         behind.asked(ANN, "first");
         new SettleWrites(catalog).settle(ANN);
@@ -155,7 +162,7 @@ final class WriteOutcomesTest {
     void theSettlingFailsUntilACommitToAnAttachedCatalogHasEnded() {
         writeAttached(() -> {
             attachedCommits.removeEnded();
-            new AttachedCommits(catalog, other.self().id()).removeEnded();
+            new AttachedCommits(catalog, other.self().id(), clock).removeEnded();
             assertCannotSettle();
             settle("bob");
         });
@@ -193,12 +200,30 @@ final class WriteOutcomesTest {
     }
 
     @Test
+    void theSettlingWaitsOutACommitThatGotNoAnswer() {
+        assertThatThrownBy(() -> writeAttached(() -> {
+                    throw WeftError.OUTCOME_UNKNOWN.withoutRestart("No answer", null);
+                }))
+                .hasMessage("No answer");
+
+        assertWaitsOutTheRequest(attachedCommits);
+    }
+
+    @Test
+    void aCommitThatWasRefusedIsNotWaitedFor() {
+        assertThatThrownBy(() -> writeAttached(() -> {
+                    throw new TrinoException(StandardErrorCode.GENERIC_INTERNAL_ERROR, "Refused");
+                }))
+                .hasMessage("Refused");
+
+        settle(ANN);
+    }
+
+    @Test
     void aGatewaysNextProcessRemovesItsRecords() {
         writeAttached(() -> cutOff = true);
 
-        new AttachedCommits(catalog, gateway).removeEnded();
-
-        settle(ANN);
+        assertWaitsOutTheRequest(new AttachedCommits(catalog, gateway, clock));
     }
 
     @Test
@@ -208,9 +233,7 @@ final class WriteOutcomesTest {
         catalog.update(
                 snapshot -> Transaction.on(snapshot).delete(Member.key(gateway)).build());
 
-        settle(ANN);
-        new AttachedCommits(catalog, other.self().id()).removeEnded();
-        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
+        assertWaitsOutTheRequest(new AttachedCommits(catalog, other.self().id(), clock));
     }
 
     @Test
@@ -221,9 +244,7 @@ final class WriteOutcomesTest {
         cluster.start(new Member(
                 gateway, new Address("127.0.0.1", 1), "m", "r", false, true, 1, 1L << 30, Member.State.ACTIVE));
 
-        settle(ANN);
-        new AttachedCommits(catalog, other.self().id()).removeEnded();
-        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
+        assertWaitsOutTheRequest(new AttachedCommits(catalog, other.self().id(), clock));
     }
 
     @Test
@@ -243,6 +264,19 @@ final class WriteOutcomesTest {
         SettleWrites statement = new SettleWrites(catalog);
         statement.settle(user);
         statement.awaitAttachedCommits(user, Deadline.after(Duration.ZERO));
+    }
+
+    /** Checks that a record stays for as long as its commit's request may arrive, and that the given gateway then removes it. */
+    private void assertWaitsOutTheRequest(AttachedCommits remover) {
+        remover.removeEnded();
+        waitedNanos += AttachedCommits.IN_FLIGHT_MAX.minusSeconds(1).toNanos();
+        remover.removeEnded();
+        assertCannotSettle();
+
+        waitedNanos += Duration.ofSeconds(2).toNanos();
+        remover.removeEnded();
+        settle(ANN);
+        assertThat(catalog.snapshot().scan("committing/")).isEmpty();
     }
 
     private void assertCannotSettle() {

@@ -1,0 +1,66 @@
+package dev.weft.acceptance.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.weft.harness.PortRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** As much of Iceberg's REST catalog as it takes to read views that someone has put into its schema {@code main}. */
+final class ViewService implements AutoCloseable {
+    private final PortRange ports = PortRange.claim(1);
+    private final HttpServer server;
+    private final Map<String, String> answers = new ConcurrentHashMap<>(Map.of(
+            "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
+            "/v1/namespaces", "{\"namespaces\": [[\"main\"]]}"));
+
+    ViewService() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 0);
+        server.createContext("/", this::answer);
+        server.start();
+    }
+
+    String address() {
+        return "http://127.0.0.1:" + ports.first();
+    }
+
+    /**
+     * Adds a view with one column of text, {@code x}.
+     *
+     * @param properties the inside of a JSON object
+     */
+    void add(String name, String query, String properties) {
+        answers.put("/v1/namespaces/main/views/" + name, """
+                {"metadata-location": "s3://lake/view.json", "metadata": {
+                    "view-uuid": "%s", "format-version": 1, "location": "s3://lake/view", "properties": {%s},
+                    "schemas": [{"schema-id": 0, "type": "struct", "fields": [{"id": 1, "name": "x", "required": false, "type": "string"}]}],
+                    "current-version-id": 1, "version-log": [],
+                    "versions": [{"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {}, "default-namespace": ["main"],
+                        "representations": [{"type": "sql", "dialect": "trino", "sql": "%s"}]}]}}
+                """.formatted(UUID.randomUUID(), properties, query));
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String known = answers.get(exchange.getRequestURI().getPath());
+            byte[] body = (known == null
+                            ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}"
+                            : known)
+                    .getBytes(UTF_8);
+            exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        ports.close();
+    }
+}
