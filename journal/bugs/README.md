@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 469, 444 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 470, 445 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -64,6 +64,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One flipped bit in a copy of a node's identity passed for a newer format, and stopped the node](flipped-bit-passed-for-a-newer-format.md) |  | fixed |
 | PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
 | PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
+| PROMISE | [A new gateway took the vote of one that had just come back, and a dead one kept its own](new-gateway-took-the-vote-of-a-returning-one.md) |  | fixed |
 | PROMISE | [Without a majority, many statements that were sent at once took minutes to fail](queued-statements-outlasted-an-outage.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |

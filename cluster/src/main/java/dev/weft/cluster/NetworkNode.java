@@ -1,6 +1,7 @@
 package dev.weft.cluster;
 
 import com.google.common.io.Closer;
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
@@ -25,6 +26,7 @@ import io.airlift.log.Logger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -36,6 +38,7 @@ import java.util.function.UnaryOperator;
 /** A real node: the parts of this module, wired to sockets and a disk. */
 final class NetworkNode implements ClusterNode {
     private static final Logger log = Logger.get(NetworkNode.class);
+    private static final Duration VOTES_PERIOD = Duration.ofSeconds(2);
 
     private final NodeSettings settings;
     private final NodeLocation location;
@@ -88,6 +91,7 @@ final class NetworkNode implements ClusterNode {
             NodeTrouble.Part.DISK.publish(membership, disk::trouble);
             if (catalog instanceof RaftCatalog replicated) {
                 parts.register(new LeaderHandover(replicated, membership)::close);
+                parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
             }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.MembershipRules;
+import dev.weft.cluster.membership.Removals;
 import dev.weft.cluster.membership.SqlReadiness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,8 +20,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -258,6 +263,38 @@ final class GatewayFailureTest {
                 .filteredOn(Member::gateway)
                 .extracting(Member::address)
                 .containsExactlyInAnyOrderElementsOf(cluster.gateways());
+    }
+
+    /** A removed gateway that starts again can join while its vote is passing to a newcomer. The test writes that joining itself. */
+    @Test
+    void aGatewayThatJoinedAsItLostItsVoteGetsThatOfARemovedOne() {
+        Member returning = cluster.node(second).self();
+        remove(returning);
+        cluster.nameGateways(leader, third, 3);
+        cluster.start(3);
+        change(snapshot -> MembershipRules.join(snapshot, returning));
+
+        Member dead = cluster.node(third).self();
+        cluster.stop(third);
+        remove(dead);
+
+        cluster.put(3, "key", "new");
+        await(
+                "the returning gateway follows again",
+                () -> cluster.catalog(second).latest().get("key", String.class).equals(Optional.of("new")));
+        assertThat(cluster.get(second, "key")).contains("new");
+    }
+
+    private void remove(Member gateway) {
+        change(snapshot -> Member.in(snapshot, gateway.id()).isPresent()
+                ? Removals.of(snapshot, gateway.id())
+                : Transaction.on(snapshot).build());
+    }
+
+    private void change(Function<Snapshot, Transaction> change) {
+        await(
+                "the change",
+                () -> TestCluster.succeeds(() -> cluster.catalog(leader).update(change)));
     }
 
     private List<Path> files(int node, String namePrefix) {

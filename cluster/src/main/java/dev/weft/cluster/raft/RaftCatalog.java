@@ -407,6 +407,31 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         }
     }
 
+    /**
+     * On the leader, gives the vote of a removed gateway to a running member that has none. A gateway that was removed may start
+     * again and join just while its own vote passes to a newcomer.
+     */
+    public void restoreVotes() {
+        if (!isLeader()) {
+            return;
+        }
+        try {
+            Snapshot latest = latest();
+            Set<Address> voters = replica().voters().current();
+            if (voters.stream().anyMatch(voter -> MembershipRules.wasRemoved(latest, voter))) {
+                for (Member member : Member.allIn(latest)) {
+                    if (member.gateway() && !voters.contains(member.address()) && answers(member.address())) {
+                        admit(member.address());
+                    }
+                }
+            }
+        } catch (ClusterException _) {
+            // The lead or the voters have changed meanwhile, and the next call sees how.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     private Void admit(Address newcomer) throws InterruptedException {
         Set<Address> voters = replica().voters().current();
         Snapshot snapshot = snapshot();
@@ -430,15 +455,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
      * to join is no member either, but it answers.
      */
     private boolean isGone(Snapshot snapshot, Address voter) {
-        if (Member.allIn(snapshot).stream()
-                .anyMatch(member -> member.gateway() && member.address().equals(voter))) {
-            return false;
-        }
+        return Member.allIn(snapshot).stream()
+                        .noneMatch(
+                                member -> member.gateway() && member.address().equals(voter))
+                && !answers(voter);
+    }
+
+    private boolean answers(Address gateway) {
         try {
-            ReplicaStatus.ask(voter, replica().quorumCaller(), LEADER_TIMEOUT);
-            return false;
-        } catch (Unreachable _) {
+            ReplicaStatus.ask(gateway, replica().quorumCaller(), LEADER_TIMEOUT);
             return true;
+        } catch (Unreachable _) {
+            return false;
         }
     }
 
