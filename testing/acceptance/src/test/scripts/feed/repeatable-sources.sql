@@ -98,6 +98,27 @@ SELECT DISTINCT map_keys(histogram(-id) OVER ()) AS keys FROM readings;
 > keys
 > [-5, -4, -3, -2, -1]
 
+-- So are those of map_agg and multimap_agg, whose ORDER BY only decides what each key gets.
+SELECT count(*) AS customers, count_if(map_values(amounts) = sequence(0, 11)) AS sorted, count_if(flatten(map_values(lists)) = sequence(0, 11)) AS sorted_lists,
+    count_if(map_keys(by_double) = CAST(sequence(0, 11) AS array(double))) AS sorted_doubles
+FROM (SELECT map_agg(month, month ORDER BY month) AS amounts, multimap_agg(month / 2, month ORDER BY month) AS lists,
+        map_agg(CAST(month AS double), month ORDER BY month) AS by_double
+      FROM UNNEST(sequence(1, 2000)) c(customer), UNNEST(sequence(0, 11)) m(month) GROUP BY customer);
+> customers | sorted | sorted_lists | sorted_doubles
+> 2000 | 2000 | 2000 | 2000
+SELECT DISTINCT map_values(map_agg(-id, nullif(id, 2) ORDER BY id) OVER ()) AS ids FROM readings;
+> ids
+> [5, 4, 3, NULL, 1]
+SELECT map_agg(id, id ORDER BY id) IS NULL AS none FROM readings WHERE id > 9;
+> none
+> true
+
+-- A NUMBER is rounded at each step of a sum.
+SELECT sum(CAST(id AS number)) FROM readings;
+> ERROR: A model's query cannot use sum(): its result depends on the order in which rows arrive; cast its argument to DOUBLE or DECIMAL
+SELECT avg(CAST(id AS number)) OVER () FROM readings;
+> ERROR: A model's query cannot use avg(): its result depends on the order in which rows arrive; cast its argument to DOUBLE or DECIMAL
+
 -- Among rows that are equally near, NEAREST takes the same one in whatever order they come. The other side may have any types.
 SELECT t.symbol, t.tags['n'] AS n, q.price
 FROM (SELECT n AS symbol, 5 AS moment, MAP(ARRAY['n'], ARRAY[n]) AS tags FROM UNNEST(ARRAY[1, 2, 3]) u(n)) t

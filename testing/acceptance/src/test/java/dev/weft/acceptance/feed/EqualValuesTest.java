@@ -36,7 +36,7 @@ final class EqualValuesTest {
             "SELECT array_agg(x ORDER BY k)[1] FROM t",
             "SELECT a[1] FROM (SELECT array_agg(DISTINCT x ORDER BY x) a, count(DISTINCT k) n FROM t) WHERE n > 0",
             "SELECT array_agg(DISTINCT x ORDER BY x) OVER ()[1] FROM t",
-            "SELECT map_keys(map_agg(x, k ORDER BY k))[1] FROM t",
+            "SELECT x FROM (SELECT map_agg(x, k ORDER BY k) m FROM t) CROSS JOIN UNNEST(m) u(x, n) WHERE n = 1",
             "SELECT x FROM (SELECT histogram(x) h FROM t) CROSS JOIN UNNEST(h) u(x, n) WHERE n = 2",
             "SELECT (SELECT max(x) FROM t WHERE t.k = o.k) FROM t o");
 

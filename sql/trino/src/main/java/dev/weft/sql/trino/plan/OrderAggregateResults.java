@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Removes the last traces of the rows' order from the aggregates that {@link MakeAggregatesExact} allows. A histogram's
- * entries come in the order in which its keys arrived, and any aggregate that returns some of its arguments keeps the
+ * Removes the last traces of the rows' order from the aggregates that {@link MakeAggregatesExact} allows. The entries
+ * of a map come in an order that depends on how the rows of all groups arrived, and any aggregate that returns some of its arguments keeps the
  * first of two {@link Twins}.
  */
 record OrderAggregateResults(Twins twins) implements PlanOptimizer {
@@ -117,6 +117,8 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                 results.put(output, twins.call("array_distinct", compute(ordered(call), form)));
             } else if (hasTwins && name.equals("multimap_agg") && call.distinct()) {
                 throw distinctRefused("multimap_agg(DISTINCT ...)");
+            } else if (name.equals("map_agg") || name.equals("multimap_agg")) {
+                results.put(output, sortedByKey(compute(hasTwins ? ordered(call) : call, form)));
             } else if (hasTwins && MakeAggregatesExact.SAFE_WHEN_ORDERED.contains(name)) {
                 calls.put(output, form.apply(ordered(call)));
             } else {
@@ -166,13 +168,16 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                     new OrderTwins(twins).refine(call.order(), values, extra));
         }
 
+        private Expression sortedByKey(Expression map) {
+            return twins.call("map_from_entries", twins.call("array_sort", twins.call("map_entries", map)));
+        }
+
         private Expression histogram(AggregateCall call, boolean hasTwins, Function<AggregateCall, C> form) {
             Expression value = call.arguments().getFirst();
             if (!value.type().isOrderable()) {
                 throw Unrepeatable.because("histogram() of this type", "its entries could not be put in order");
             }
-            Expression sorted = twins.call(
-                    "map_from_entries", twins.call("array_sort", twins.call("map_entries", compute(call, form))));
+            Expression sorted = sortedByKey(compute(call, form));
             if (!hasTwins) {
                 return sorted;
             }
