@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 470, 445 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 473, 448 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -229,16 +229,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Different decimal ids beyond 2^53 were taken for one](long-decimal-ids-were-taken-for-one.md) |  | fixed |
 | WRONG | [When early stopping's best version was lost, the overfitted one was published without a word](lost-best-version-was-passed-over.md) | C10 | fixed |
 | WRONG | [Probabilities got a softmax if they summed to 1 only for rows that can occur](made-up-rows-took-probabilities-for-logits.md) |  | fixed |
+| WRONG | [A source with map_agg gave other weights on every run](map-agg-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [A source's mean of intervals depended on the order of its rows](mean-of-intervals-depended-on-the-order-of-rows.md) |  | fixed |
 | WRONG | [A source with a NEAREST join gave other weights on every run](nearest-join-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
 | WRONG | [A holdout took all copies of one row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
+| WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table whose size was computed from `key_space`](size-computed-from-key-space-escaped-clipping.md) |  | fixed |
 | WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
 | WRONG | [A model's query ran in UTC and American English, whatever its author's zone and language](source-ignored-the-clients-zone-and-language.md) | F2 | fixed |
 | WRONG | [State that was named like a moment was left out of files](state-named-like-a-moment-was-not-exported.md) | F6 | fixed |
+| WRONG | [A source's sum of the type NUMBER depended on the order of its rows](sum-of-numbers-depended-on-the-order-of-rows.md) |  | fixed |
 | WRONG | [Tables that tied for the `max` of a union got unequal gradients](ties-in-a-union-got-unequal-gradients.md) | F6 | fixed |
 | WRONG | [`TRANSFORM` was computed in the types of the scored input](transform-used-the-types-of-the-input.md) | F4, F6 | fixed |
 | WRONG | [Different vectors that shared a hash were taken for copies of one row](vectors-that-shared-a-hash-were-merged.md) | F1 | fixed |

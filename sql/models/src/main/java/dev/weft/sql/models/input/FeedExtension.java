@@ -34,6 +34,7 @@ public final class FeedExtension implements Extension {
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
                 new HashesFunction(store, database::runningStep),
                 new RepeatsFunction(store, database::runningStep),
+                new SealedSourceFunction(),
                 new TrainingBatchFunction(
                         store, feeds, name -> database.queries().type(name)));
     }

@@ -52,7 +52,7 @@ public final class HashesFunction extends TableFunction<HashesFunction.Handle> {
                 NAME,
                 Handle.class,
                 ScanStep.ARGUMENTS,
-                new DescribedTable(Descriptor.descriptor(List.of("hash"), List.of(BIGINT))),
+                new DescribedTable(Descriptor.descriptor(List.of(ScanStep.resultColumn(NAME, 0)), List.of(BIGINT))),
                 "Hashes the rows of a source; for internal use");
         this.store = store;
         this.running = running;

@@ -48,7 +48,7 @@ final class RepeatedHashes {
      * Adds the hashes that come twice in a table. It is read once for each range of buckets whose hashes fit in memory, and what one
      * range held tells how wide the next can be.
      *
-     * @param hashes a table with the column {@code hash}
+     * @param hashes a table whose only column has the hashes
      * @param expectedRows a guess, which is only for the first range
      */
     void search(String hashes, Function<String, List<List<Object>>> engine, double expectedRows, double heldBytesMax) {
@@ -74,7 +74,7 @@ final class RepeatedHashes {
         return """
                 SELECT bucket / 64, bitwise_or_agg(IF(copy > 1, bitwise_left_shift(BIGINT '1', CAST(bucket %% 64 AS integer)), 0)), count_if(copy = 1)
                 FROM (SELECT bitwise_and(hash, %1$d) AS bucket, row_number() OVER (PARTITION BY hash) AS copy
-                    FROM %2$s WHERE bitwise_and(hash, %1$d) / 64 BETWEEN %3$d AND %4$d)
+                    FROM %2$s AS hashes(hash) WHERE bitwise_and(hash, %1$d) / 64 BETWEEN %3$d AND %4$d)
                 GROUP BY 1""".formatted(BUCKETS - 1, hashes, firstWord, endWord - 1);
     }
 

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -76,15 +77,13 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
 
     /** A query for a step's share of some rows, with the column {@link ScanStep#copyColumn}. */
     static String numbered(ScanStep step, String rows) {
-        return "SELECT *, row_number() OVER (PARTITION BY %s) - 1 AS %s FROM %s"
+        List<String> key = List.of(step.unusedName("$hash"), step.unusedName("$digest"));
+        return "SELECT *, row_number() OVER (PARTITION BY %s) - 1 AS %s FROM %s AS repeats(%s, %1$s)"
                 .formatted(
-                        SourceDatabase.quoted(key(step)),
+                        SourceDatabase.quoted(key),
                         SourceDatabase.quoted(step.copyColumn()),
-                        step.call(NAME, rows));
-    }
-
-    private static List<String> key(ScanStep step) {
-        return List.of(step.unusedName("$hash"), step.unusedName("$digest"));
+                        step.call(NAME, rows),
+                        SourceDatabase.quoted(step.scan().task().columns()));
     }
 
     @Override
@@ -95,11 +94,13 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
             ConnectorAccessControl accessControl) {
         ScanStep step = ScanStep.of(NAME, arguments, running);
         InputColumns input = step.input(arguments, step.scan().task().columns());
+        List<Type> types = resultTypes(input);
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
-                        Stream.concat(input.names().stream(), key(step).stream())
+                        IntStream.range(0, types.size())
+                                .mapToObj(position -> ScanStep.resultColumn(NAME, position))
                                 .toList(),
-                        resultTypes(input)))
+                        types))
                 .requiredColumns(ScanStep.INPUT, input.positions())
                 .handle(new Handle(step.scan().task().numbering().orElseThrow(), step.repeated(), input, Set.of()))
                 .build();

@@ -81,7 +81,8 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
                 NAME,
                 Handle.class,
                 ScanStep.ARGUMENTS,
-                new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)),
+                new DescribedTable(Descriptor.descriptor(
+                        List.of(ScanStep.resultColumn(NAME, 0), ScanStep.resultColumn(NAME, 1)), RESULT_TYPES)),
                 "Hands a source to the feed; for internal use");
         this.store = store;
         this.nodeId = nodeId;

@@ -42,6 +42,14 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
                 .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, function + " is for the database's own use"));
     }
 
+    /**
+     * The name of a column of a function's result. Trino names these before it plans the function's input, so a source's column of the
+     * same name would get another, and with it another turn in breaking ties.
+     */
+    static String resultColumn(String function, int position) {
+        return function + "_result" + position;
+    }
+
     InputColumns input(Map<String, Argument> arguments, List<String> columns) {
         return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns))
                 .withExactHashes(scan.task().exactHashes());

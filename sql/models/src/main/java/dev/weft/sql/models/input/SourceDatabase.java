@@ -228,12 +228,12 @@ final class SourceDatabase implements SourceEngine {
         return (double) storedRows(source) * WIDE_ROW_BYTES > queries().heldBytesMax();
     }
 
-    /** The same rows, in a form in which a query around them can name any column, also one that was given no name. */
+    /** The same rows, in a form in which a query around them can name any column, also one that was given no name, and changes no tie. */
     private String withColumnsNamed(FrozenQuery source, String rows) {
         List<String> names = translated(() -> queries().describe(statement(source, rows))).columns().stream()
                 .map(ColumnMetadata::getName)
                 .toList();
-        return "SELECT * FROM (\n%s\n) AS source(%s)".formatted(rows, quoted(names));
+        return SealedSourceFunction.around(rows, names);
     }
 
     private List<String> slices(FrozenQuery source, String rows) {
@@ -253,7 +253,9 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
-        String names = quoted(roles.columns().stream().map(SourceColumn::name).toList());
+        String rows = SealedSourceFunction.around(
+                source.query().sql(),
+                roles.columns().stream().map(SourceColumn::name).toList());
         String value = "source." + quoted(column.name());
         String terms = column.kind() != SourceColumn.Kind.BAG
                 ? "ARRAY[" + value + "]"
@@ -264,14 +266,14 @@ final class SourceDatabase implements SourceEngine {
                 : "CAST(bag.term AS varchar)";
         String labelled = roles.label() < 0 ? "true" : isKnown(roles.columns().get(roles.label()));
         // Values beyond the limit on characters come back as NULL, so that they never reach this node's heap.
-        Map<String, Long> counts = counts(source, """
+        Map<String, Long> counts =
+                counts(source, """
                 SELECT IF(sum(length(term)) OVER (ORDER BY uses DESC, term) <= %d, term), uses FROM (
                 SELECT %s AS term, count(*) AS uses FROM (
                 %s
-                ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
+                ) AS source CROSS JOIN UNNEST(%s) AS bag(term)
                 WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d)
-                """.formatted(
-                        VOCABULARY_CHARACTERS_MAX, text, source.query().sql(), names, terms, labelled, limit));
+                """.formatted(VOCABULARY_CHARACTERS_MAX, text, rows, terms, labelled, limit));
         if (counts.containsKey(null)) {
             throw new EncodingException(
                     "The common values of column '%s' have over %d characters in all; name it in embed, or leave it out"

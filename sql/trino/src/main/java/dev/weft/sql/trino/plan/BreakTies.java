@@ -35,6 +35,10 @@ import java.util.Set;
 /**
  * Makes every order that matters total, by sorting ties on all other columns: rows that tie even then are equal, and are
  * left to {@link OrderTwins}. It runs once unused columns have been pruned.
+ *
+ * <p>The columns take their turns by the names of their symbols, and every query that reads a source must give them the same turns.
+ * So such a query takes none of the source's names before the source is planned, and lets nothing of its own into it until {@link
+ * UnsealSources}. See also {@link NumberLaterSymbolsApart}.
  */
 record BreakTies() implements PlanOptimizer {
     /** The function whose rows a scan numbers by a key that only copies share. */

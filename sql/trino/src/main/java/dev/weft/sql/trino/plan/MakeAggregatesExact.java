@@ -102,7 +102,8 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
                     EXACT + name,
                     TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
         }
-        // The other sums are of integers, decimals and intervals, which lose nothing, or of matrices and NUMBERs, which do.
+        // The other sums are of integers, decimals and intervals, which lose nothing, or of matrices and NUMBERs, which
+        // do.
         if (ARITHMETIC.contains(name) && result.isOrderable() && !result.equals(NUMBER)
                 || ORDER_FREE.contains(name)
                 || name.startsWith(EXACT)
@@ -112,7 +113,8 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
         String advice = switch (name) {
             case "max_by", "min_by" -> "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not";
             case "approx_distinct" -> "; count(DISTINCT value) does not";
-            case String _ when result.equals(NUMBER) && ARITHMETIC.contains(name) -> "; cast its argument to DOUBLE or DECIMAL";
+            case String _
+            when result.equals(NUMBER) && ARITHMETIC.contains(name) -> "; cast its argument to DOUBLE or DECIMAL";
             default -> SAFE_WHEN_ORDERED.contains(name) ? "; give it an ORDER BY" : "";
         };
         String spelling =

@@ -46,11 +46,13 @@ public final class Optimizers implements PlanOptimizersFactory {
         var twins = new Twins(metadata);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
         optimizers.add(indexOf("Phase2", optimizers) + 1, new SubqueryComparisons(planner));
-        optimizers.add(
-                indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
+        optimizers.addAll(
+                indexOf("ImplementSetOperationsAsUnion", optimizers) + 1,
+                List.of(new WhenRepeatable(new OrderTwins(twins)), new UnsealSources()));
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
                 workerWait,
+                new WhenRepeatable(new NumberLaterSymbolsApart()),
                 new CheckAssignments(planner),
                 new WhenRepeatable(new RefuseNondeterminism()),
                 new WhenRepeatable(new MakeAggregatesExact(metadata)),

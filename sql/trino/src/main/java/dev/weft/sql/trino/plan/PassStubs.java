@@ -20,6 +20,8 @@ import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SemiJoinNode;
 import io.trino.sql.planner.plan.TableFunctionNode;
+import io.trino.sql.planner.plan.TableFunctionNode.PassThroughColumn;
+import io.trino.sql.planner.plan.TableFunctionNode.PassThroughSpecification;
 import io.trino.sql.planner.plan.TableFunctionNode.TableArgumentProperties;
 import io.trino.sql.planner.plan.TableScanNode;
 import io.trino.sql.planner.plan.UnionNode;
@@ -63,6 +65,21 @@ record PassStubs() implements PlanOptimizer {
             }
         }
         TableFunctionHandle old = function.getHandle();
+        return withInput(
+                function,
+                source,
+                input.passThroughSpecification(),
+                required,
+                new TableFunctionHandle(old.catalogHandle(), handle.takingStubs(replaced), old.transactionHandle()));
+    }
+
+    private static PlanNode withInput(
+            TableFunctionNode function,
+            PlanNode source,
+            PassThroughSpecification passed,
+            List<Symbol> required,
+            TableFunctionHandle handle) {
+        TableArgumentProperties input = function.getTableArgumentProperties().getFirst();
         return new TableFunctionNode(
                 function.getId(),
                 function.getName(),
@@ -74,11 +91,11 @@ record PassStubs() implements PlanOptimizer {
                         input.argumentName(),
                         input.rowSemantics(),
                         input.pruneWhenEmpty(),
-                        input.passThroughSpecification(),
+                        passed,
                         required,
                         input.specification())),
                 function.getCopartitioningLists(),
-                new TableFunctionHandle(old.catalogHandle(), handle.takingStubs(replaced), old.transactionHandle()));
+                handle);
     }
 
     /** A plan node that has been rewritten to put out a stub too. */
@@ -103,6 +120,8 @@ record PassStubs() implements PlanOptimizer {
                                         .build())));
             case JoinNode join -> widenJoin(join, vector, symbols);
             case UnionNode union -> widenUnion(union, vector, symbols);
+            case TableFunctionNode seal
+            when seal.getName().equals(UnsealSources.SEAL) -> widenSeal(seal, vector, symbols);
             case FilterNode _, SemiJoinNode _, ApplyNode _, CorrelatedJoinNode _ ->
                 widenFirstSource(node, vector, symbols);
             default -> Optional.empty();
@@ -147,6 +166,15 @@ record PassStubs() implements PlanOptimizer {
                     sources.set(0, source);
                     return node.replaceChildren(sources);
                 }));
+    }
+
+    private static Optional<Widened> widenSeal(TableFunctionNode seal, Symbol vector, SymbolAllocator symbols) {
+        TableArgumentProperties input = seal.getTableArgumentProperties().getFirst();
+        return widen(seal.getSources().getFirst(), vector, symbols).map(below -> {
+            var passed = new PassThroughSpecification(
+                    true, plus(input.passThroughSpecification().columns(), new PassThroughColumn(below.stub(), false)));
+            return below.under(source -> withInput(seal, source, passed, input.requiredColumns(), seal.getHandle()));
+        });
     }
 
     private static Optional<Widened> widenJoin(JoinNode join, Symbol vector, SymbolAllocator symbols) {
@@ -194,7 +222,7 @@ record PassStubs() implements PlanOptimizer {
                 stub));
     }
 
-    private static List<Symbol> plus(List<Symbol> symbols, Symbol last) {
-        return Stream.concat(symbols.stream(), Stream.of(last)).toList();
+    private static <T> List<T> plus(List<T> others, T last) {
+        return Stream.concat(others.stream(), Stream.of(last)).toList();
     }
 }
