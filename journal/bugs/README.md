@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 473, 448 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 475, 450 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -370,6 +370,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
 | PROMISE | [Replacing an Iceberg table of format 3 was reported as in doubt](replacing-an-iceberg-table-of-format-3-was-in-doubt.md) |  | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
+| PROMISE | [A rollback to equality deletes whose key had been dropped made an Iceberg table unreadable](rollback-brought-back-deletes-without-their-key.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
 | PROMISE | [A commit to an attached Iceberg catalog whose answer was lost was called a failure](unanswered-commit-was-called-a-failure.md) |  | fixed |
@@ -391,6 +392,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A drained gateway that woke up took statements, which never reached the audit log](drained-gateway-served-outside-the-audit-log.md) |  | fixed |
 | HOLE | [A new grant opened what an earlier transaction's snapshot still held](grant-opened-an-earlier-snapshot.md) |  | fixed |
 | HOLE | [A stranger could guess passwords 300 times faster than their hash allows](guesses-skipped-the-hash.md) | G23 | fixed |
+| HOLE | [A table that was made `LIKE` another got that one's folders, past the check of who may choose them](like-inherited-another-tables-folders.md) |  | fixed |
 | HOLE | [A symbolic link in a shared folder let a catalog read and delete a node's own files](links-led-out-of-a-catalog.md) | E17 | fixed |
 | HOLE | [A password or a key in a malformed `run_command`, or in its parameter, was kept in the list of queries](malformed-command-in-a-call-kept-its-secret.md) |  | fixed |
 | HOLE | [A password or a key in a malformed, nested or pieced statement was kept in the list of queries](malformed-statement-recorded-its-secret.md) | J5 | fixed |

@@ -552,6 +552,37 @@ final class IcebergFiltersTest {
     }
 
     @Test
+    void noRollbackBringsBackAnEqualityDeleteWhoseKeyIsGone() {
+        String table = create("PARQUET", null, "integer", List.of("1", "2"));
+        String rollback = "ALTER TABLE %s EXECUTE rollback_to_snapshot(%s)";
+        Object first = snapshot(table);
+        deleteByKey(table, "c", "1");
+        Object keyed = snapshot(table);
+        sql.execute("ALTER TABLE %s EXECUTE optimize".formatted(table));
+        sql.execute("ALTER TABLE %s DROP COLUMN c".formatted(table));
+
+        assertThatThrownBy(() -> sql.execute(rollback.formatted(table, keyed)))
+                .hasMessageContaining("has since been dropped");
+        assertThat(matching(table, "true")).containsExactly(1);
+
+        sql.execute(rollback.formatted(table, first));
+        assertThat(matching(table, "true")).containsExactly(0, 1);
+    }
+
+    @Test
+    void aTableThatIsLikeAnotherGetsItsPropertiesButNotItsFolders() {
+        sql.execute(
+                "CREATE TABLE model WITH (format = 'ORC', data_location = 'file://%s/model/data/rows') AS SELECT 1 x"
+                        .formatted(dir));
+        sql.execute("CREATE TABLE likeness (LIKE model INCLUDING PROPERTIES)");
+        sql.execute("INSERT INTO likeness VALUES 2");
+
+        assertThat((String) sql.value("SELECT \"$path\" FROM likeness"))
+                .contains("/likeness/data/")
+                .endsWith(".orc");
+    }
+
+    @Test
     void aReplacementInAnEarlierFormatIsRefusedPlainly() {
         sql.execute("CREATE TABLE newest (a integer) WITH (format_version = 3)");
 

@@ -7,6 +7,7 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.type.RowType;
+import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.util.Collection;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -83,21 +86,27 @@ public final class SchemaMends {
                 new HashSet<>(TypeUtil.indexById(now.schema().asStruct()).keySet());
         dropped.removeAll(
                 TypeUtil.indexById(((UpdateSchema) change).apply().asStruct()).keySet());
-        if (!dropped.isEmpty() && now.currentSnapshot() != null) {
-            for (ManifestFile manifest : now.currentSnapshot().deleteManifests(table.io())) {
-                try (var deletions = ManifestFiles.readDeleteManifest(manifest, table.io(), now.specsById())) {
-                    for (DeleteFile deletion : deletions) {
-                        if (deletion.equalityFieldIds() != null
-                                && !Collections.disjoint(dropped, deletion.equalityFieldIds())) {
-                            throw new TrinoException(
-                                    StandardErrorCode.NOT_SUPPORTED,
-                                    "Rows have been deleted by the values of that column; optimize the table first");
-                        }
-                    }
+        if (!dropped.isEmpty()
+                && now.currentSnapshot() != null
+                && !Collections.disjoint(dropped, keysOfDeletions(now, table.io()))) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Rows have been deleted by the values of that column; optimize the table first");
+        }
+        original.invoke(change);
+    }
+
+    /** The numbers of the fields by whose values the current snapshot deletes rows. */
+    private static Set<Integer> keysOfDeletions(TableMetadata table, FileIO io) throws IOException {
+        Set<Integer> keys = new HashSet<>();
+        for (ManifestFile manifest : table.currentSnapshot().deleteManifests(io)) {
+            try (var deletions = ManifestFiles.readDeleteManifest(manifest, io, table.specsById())) {
+                for (DeleteFile deletion : deletions) {
+                    keys.addAll(Objects.requireNonNullElse(deletion.equalityFieldIds(), List.of()));
                 }
             }
         }
-        original.invoke(change);
+        return keys;
     }
 
     private static boolean hasLostAllFields(int row, Schema earlier, Schema later) {
@@ -206,6 +215,13 @@ public final class SchemaMends {
                     .map(manifest -> after.spec(manifest.partitionSpecId()))
                     .toList();
             checkFits(written, specs, after.schema(), "The table has been replaced or altered since that snapshot");
+        }
+        if (isRollback
+                && keysOfDeletions(after, ((TableOperations) steps).io()).stream()
+                        .anyMatch(key -> after.schema().findField(key) == null)) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "That snapshot deletes rows by a column that has since been dropped; read it with FOR VERSION AS OF instead");
         }
         original.invoke(steps, before, after);
     }

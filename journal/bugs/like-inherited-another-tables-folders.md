@@ -1,0 +1,16 @@
+# A table that was made `LIKE` another got that one's folders, past the check of who may choose them
+
+- **Area:** access
+- **Class:** HOLE
+- **State:** fixed
+- **Found by:** the developers, by reading, on c025f50f
+- **Reproduction:** none
+- **Test:** `IcebergFiltersTest.aTableThatIsLikeAnotherGetsItsPropertiesButNotItsFolders`
+
+**How it showed.** Through a REST catalog, an administrator's `CREATE OR REPLACE TABLE u (LIKE t INCLUDING PROPERTIES)` made a second table in the folders of `t`. Without `OR REPLACE`, which other users may not use, the statement was refused because that location held files. So by reading, a user who may only create and read tables got that far only if `t` kept all its files outside its location; that was not run. In a folder the statement always failed, which the test shows.
+
+**Cause.** Trino copies all the other table's properties, and shows the check of rights only those that the statement spells out.
+
+**Fix.** `CreationMends` leaves `location` and `data_location` out of what is inherited. The case through a REST catalog was run again.
+
+**Cost.** None. An administrator can still name either place.
