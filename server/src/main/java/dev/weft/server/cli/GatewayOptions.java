@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,6 +14,11 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that is a client of a cluster. */
 public final class GatewayOptions {
+    private static final int RESTARTS_MAX = 5;
+
+    /** The restarts together outlast the five seconds in which a gateway notices a node's silence. */
+    private static final Duration PAUSE_BEFORE_RESTART = Duration.ofMillis(1500);
+
     @Option(
             names = "--server",
             paramLabel = "URL[,URL]",
@@ -48,7 +54,10 @@ public final class GatewayOptions {
         return inTurn(gateway -> gateway);
     }
 
-    /** Does work that is safe to repeat. If a gateway is lost, the work starts again with the next. */
+    /**
+     * Does work that is safe to repeat. If a gateway is lost, the work starts again with the next, and if another node
+     * fails, with the same.
+     */
     public <T> T inTurn(GatewayWatchdog.Work<T> work) throws IOException, SQLException {
         if (patienceSeconds < 1) {
             throw new CommandException("--patience must be at least 1");
@@ -58,13 +67,28 @@ public final class GatewayOptions {
                 .toList();
         for (int index = 0; ; index++) {
             try (var gatewayWatchdog = new GatewayWatchdog(gateways.get(index))) {
-                return gatewayWatchdog.guard(work);
+                return gatewayWatchdog.guard(gateway -> outlastingNodes(work, gateway));
             } catch (GatewayLost e) {
                 if (index + 1 == gateways.size()) {
                     throw e;
                 }
                 System.err.println("weft: " + e.getMessage() + "; trying "
                         + gateways.get(index + 1).uri());
+            }
+        }
+    }
+
+    private static <T> T outlastingNodes(GatewayWatchdog.Work<T> work, Gateway gateway)
+            throws IOException, SQLException, InterruptedException {
+        for (int restarts = 0; ; restarts++) {
+            try {
+                return work.with(gateway);
+            } catch (NodeFailed e) {
+                if (restarts == RESTARTS_MAX) {
+                    throw e;
+                }
+                System.err.println("weft: a node failed; starting again");
+                Thread.sleep(PAUSE_BEFORE_RESTART);
             }
         }
     }

@@ -8,6 +8,8 @@ import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayLost;
+import dev.weft.server.cli.NodeFailed;
+import dev.weft.sql.tables.catalog.WeftError;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -97,10 +99,7 @@ final class ResultStream implements AutoCloseable {
                 switch (field) {
                     case "nextUri" -> next = URI.create(parser.getText()).getRawPath();
                     case "data" -> rows.addAll((List<?>) value(parser));
-                    case "error" ->
-                        throw new CommandException(parser.<JsonNode>readValueAsTree()
-                                .path("message")
-                                .asText());
+                    case "error" -> throw failure(parser.readValueAsTree());
                     case "columns" -> {
                         columns.clear();
                         parser.<JsonNode>readValueAsTree()
@@ -111,6 +110,13 @@ final class ResultStream implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private static CommandException failure(JsonNode error) {
+        String message = error.path("message").asText();
+        return error.path("errorName").asText().equals(WeftError.NODE_FAILED.name())
+                ? new NodeFailed(message)
+                : new CommandException(message);
     }
 
     private byte[] send(HttpRequest request) throws InterruptedException {
