@@ -14,6 +14,7 @@ import io.trino.execution.ClusterSizeMonitor;
 import io.trino.execution.scheduler.NodeSchedulerConfig;
 import io.trino.metadata.Metadata;
 import io.trino.node.InternalNodeManager;
+import io.trino.spi.TrinoException;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.TableScanNode;
@@ -53,10 +54,16 @@ public final class WorkerWait extends ClusterSizeMonitor implements PlanOptimize
 
     /** Returns when there is a worker, and throws if none has come within the session's limit. */
     public void await(Session session) {
-        ListenableFuture<Void> worker =
-                super.waitForMinimumWorkers(1, SystemSessionProperties.getRequiredWorkersMaxWait(session));
+        Duration limit = SystemSessionProperties.getRequiredWorkersMaxWait(session);
+        ListenableFuture<Void> worker = super.waitForMinimumWorkers(1, limit);
         try {
             MoreFutures.getFutureValue(worker);
+        } catch (TrinoException e) {
+            throw new TrinoException(
+                    e::getErrorCode,
+                    "No worker has come up in %s; nothing was changed, and the statement can be retried"
+                            .formatted(limit),
+                    e);
         } finally {
             worker.cancel(true);
         }
