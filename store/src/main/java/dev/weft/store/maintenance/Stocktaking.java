@@ -1,5 +1,6 @@
 package dev.weft.store.maintenance;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.catalog.Snapshot;
@@ -86,9 +87,7 @@ final class Stocktaking {
         return anyLost(group)
                 .map(file -> "%s with the lost file %s, or the drop of what needs that file"
                         .formatted(formerFolders(group), file))
-                .or(() -> naming(
-                        "another machine that can take the copies of %s",
-                        group.staying().filter(this::isDraining)))
+                .or(() -> obstacleToDrain(group))
                 .or(() -> naming(
                         "the disk of %s, which is full or failing",
                         group.staying().filter(holder -> findings.cannotCatchUp(holder.node(), group))))
@@ -99,6 +98,24 @@ final class Stocktaking {
                                         isMember(holder) && !findings.reports().containsKey(holder.node()))))
                 .or(() -> group.moving() ? awaitedReports(group) : Optional.empty())
                 .or(() -> Optional.of("another machine that is up and has room").filter(_ -> shortOfHolders));
+    }
+
+    /** Why a draining holder has to stay. Another machine is of no use while there is nobody to copy from. */
+    private Optional<String> obstacleToDrain(CopyGroup group) {
+        if (group.staying().noneMatch(this::isDraining)) {
+            return Optional.empty();
+        }
+        if (group.nodes().stream().anyMatch(findings.reports()::containsKey)) {
+            return naming(
+                    "another machine that can take the copies of %s",
+                    group.staying().filter(this::isDraining));
+        }
+        return findings.live().files(group.id()).stream()
+                .min(comparing(FileRef::toString))
+                .flatMap(file -> naming(
+                        "an answer from %s, since no other machine has the file " + file
+                                + ". If they are gone for good, start empty nodes at their addresses, or drop what needs that file",
+                        group.holders().stream().filter(this::isMember)));
     }
 
     /** Names the folders on which the group's files were last seen, and on which no node runs any more. */

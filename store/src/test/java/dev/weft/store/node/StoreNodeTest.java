@@ -800,6 +800,26 @@ final class StoreNodeTest {
         }
     }
 
+    @Test
+    void theDrainOfAllWhoHoldAFileAsksForThemAndNotForAnotherMachine() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.table());
+        start(3);
+        String[] dead = {id(0), id(1)};
+        nodes.removeFirst().cluster().close();
+        nodes.removeFirst().cluster().close();
+        cluster.lead(id(0));
+
+        setState(Member.State.DRAINING, dead);
+        runMaintenance();
+
+        assertThat(waits())
+                .singleElement()
+                .asString()
+                .startsWith("an answer from machine-0, machine-1")
+                .contains(file.toString(), "start empty nodes at their addresses");
+    }
+
     private CopyGroup groupOfTheLastTwoNodes() {
         return new CopyGroup(
                 7,
