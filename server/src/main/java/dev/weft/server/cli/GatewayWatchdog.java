@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -39,7 +40,7 @@ public final class GatewayWatchdog implements AutoCloseable {
     public GatewayWatchdog(Gateway gateway) {
         this.gateway = gateway;
         Socket socket = greet();
-        requireNotDrained(socket);
+        requireServesClients(socket);
         watcher = Thread.ofPlatform().daemon().name("gateway-watchdog").start(() -> watch(socket));
     }
 
@@ -116,18 +117,21 @@ public final class GatewayWatchdog implements AutoCloseable {
     }
 
     /** Reads the headers of the first answer. Any trouble with that is left for the watcher to find. */
-    private void requireNotDrained(Socket socket) {
-        boolean drained;
+    private void requireServesClients(Socket socket) {
+        Optional<String> obstacle;
         try {
-            drained = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+            obstacle = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
                     .lines()
                     .takeWhile(line -> !line.isEmpty())
-                    .anyMatch(line -> line.split(":", 2)[0].equalsIgnoreCase(Probe.DRAINED_HEADER));
+                    .map(line -> line.split(": *", 2))
+                    .filter(header -> header.length == 2 && header[0].equalsIgnoreCase(Probe.NO_CLIENTS_HEADER))
+                    .map(header -> header[1])
+                    .findFirst();
         } catch (IOException | UncheckedIOException _) {
             return;
         }
-        if (drained) {
-            throw gateway.unreachable(socket, new IOException("it has been drained"));
+        if (obstacle.isPresent()) {
+            throw gateway.unreachable(socket, new IOException(obstacle.get()));
         }
     }
 

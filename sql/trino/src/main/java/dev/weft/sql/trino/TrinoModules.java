@@ -69,6 +69,7 @@ import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.DrainedGate;
 import dev.weft.sql.trino.web.ListeningClients;
+import dev.weft.sql.trino.web.NoClientsNotice;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RefusedRequests;
 import dev.weft.sql.trino.web.RetryAdvice;
@@ -157,6 +158,7 @@ final class TrinoModules {
                     .to(UpdatesProperty.class);
             var probes = new Probes(extensions);
             jaxrsBinder(binder).bindInstance(probes);
+            jaxrsBinder(binder).bindInstance(new NoClientsNotice(node.membership()));
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(TokenBucketQuota.class).toInstance(cpuQuota);

@@ -76,6 +76,17 @@ final class OperatorTest {
     }
 
     @Test
+    void aCommandPassesOverAWorker() {
+        try (var cluster = LocalCluster.of(2).gateways(1).start()) {
+            Command query = Distribution.weft(
+                    "sql", "--server=" + cluster.server(1) + "," + cluster.server(0), "-e", "SELECT 42");
+
+            assertThat(query.err()).contains("it is a worker");
+            assertThat(query.out()).contains("42");
+        }
+    }
+
+    @Test
     void aGatewayIsDrainedOnlyWhenItIsDown() {
         try (var cluster = LocalCluster.start(3);
                 Sql sql = cluster.connect(0)) {

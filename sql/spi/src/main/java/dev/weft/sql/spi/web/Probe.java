@@ -7,8 +7,8 @@ import java.util.function.Supplier;
  * no user, table or model.
  */
 public record Probe(String path, Supplier<Answer> answer) {
-    /** Marks the answers of a gateway that has been drained, so that a client can go on to another. */
-    public static final String DRAINED_HEADER = "X-Weft-Drained";
+    /** The header in which a node that is alive says why it serves no clients. */
+    public static final String NO_CLIENTS_HEADER = "X-Weft-No-Clients";
 
     public record Answer(boolean ok, String contentType, byte[] body) {}
 }

@@ -48,6 +48,13 @@ public final class Logins {
         }
     }
 
+    /** The password is not the one that this gateway last knew, but no majority can say whether that has changed. */
+    public static final class Unknown extends RuntimeException {
+        Unknown() {
+            super(SignIn.CANNOT_BE_CHECKED);
+        }
+    }
+
     /** @param connection tells the connections from one address apart */
     public record Client(String address, String connection) {
         private Client anyConnection() {
@@ -111,7 +118,10 @@ public final class Logins {
         try {
             return isRight(catalog.snapshot(), user, password, client) ? SignIn.CONFIRMED : SignIn.REFUSED;
         } catch (CatalogUnavailable _) {
-            return isRight(catalog.latest(), user, password, client) ? SignIn.PROVISIONAL : SignIn.REFUSED;
+            if (!isRight(catalog.latest(), user, password, client)) {
+                throw new Unknown();
+            }
+            return SignIn.PROVISIONAL;
         }
     }
 

@@ -14,6 +14,10 @@ public enum SignIn {
      */
     PROVISIONAL;
 
+    static final String CANNOT_BE_CHECKED =
+            "The password cannot be checked, because no majority of the gateways answers;"
+                    + " nothing was changed, and the statement can be retried";
+
     /**
      * The extra credential that marks a provisional sign-in. A client can add credentials of its own, but cannot take
      * this one away.
@@ -30,10 +34,7 @@ public enum SignIn {
 
     public static void requireConfirmed(Map<String, String> credentials) {
         if (!isConfirmed(credentials)) {
-            throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(
-                    "The password cannot be checked, because no majority of the gateways answers;"
-                            + " nothing was changed, and the statement can be retried",
-                    null);
+            throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(CANNOT_BE_CHECKED, null);
         }
     }
 }

@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
 /** Records sign-ins, transfers, and the requests that a gateway refuses before they become statements. */
 public final class AuditedRequests implements ContainerResponseFilter {
     private static final int UNAUTHORIZED = 401;
-    private static final Set<Integer> REFUSALS = Set.of(UNAUTHORIZED, 403, 408, 413, 429, 503);
+    private static final Set<Integer> REFUSALS = Set.of(UNAUTHORIZED, 403, 408, 413, 424, 429, 503);
     private static final int REMEMBERED_MAX = 10_000;
 
     /**

@@ -8,12 +8,16 @@ import io.trino.server.security.BasicAuthCredentials;
 import io.trino.spi.security.BasicPrincipal;
 import io.trino.spi.security.Identity;
 import jakarta.ws.rs.ServiceUnavailableException;
+import jakarta.ws.rs.WebApplicationException;
 import jakarta.ws.rs.container.ContainerRequestContext;
+import jakarta.ws.rs.core.MediaType;
+import jakarta.ws.rs.core.Response;
 
 /** Signs a client's request in. Trino asks only about requests that came over TLS. */
 record PasswordCheck(Logins logins) implements Authenticator {
     static final String NAME = "weft";
 
+    private static final int FAILED_DEPENDENCY = 424;
     private static final String CHALLENGE = "Basic realm=\"Weft\"";
 
     @Override
@@ -34,6 +38,12 @@ record PasswordCheck(Logins logins) implements Authenticator {
         } catch (Logins.Busy e) {
             // Trino's clients try again by themselves after this status.
             throw new ServiceUnavailableException(e.getMessage());
+        } catch (Logins.Unknown e) {
+            // After 503, Trino's clients would go on asking a gateway that is cut off for minutes.
+            throw new WebApplicationException(Response.status(FAILED_DEPENDENCY)
+                    .type(MediaType.TEXT_PLAIN)
+                    .entity(e.getMessage())
+                    .build());
         }
     }
 }

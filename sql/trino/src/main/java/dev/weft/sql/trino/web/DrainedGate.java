@@ -1,12 +1,9 @@
 package dev.weft.sql.trino.web;
 
 import dev.weft.cluster.membership.Membership;
-import dev.weft.sql.spi.web.Probe;
 import jakarta.annotation.Priority;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
-import jakarta.ws.rs.container.ContainerResponseContext;
-import jakarta.ws.rs.container.ContainerResponseFilter;
 import jakarta.ws.rs.container.PreMatching;
 import jakarta.ws.rs.core.MediaType;
 import jakarta.ws.rs.core.Response;
@@ -17,7 +14,7 @@ import jakarta.ws.rs.core.Response;
  */
 @PreMatching
 @Priority(3)
-public final class DrainedGate implements ContainerRequestFilter, ContainerResponseFilter {
+public final class DrainedGate implements ContainerRequestFilter {
     private static final String DRAINED =
             "This gateway has been drained, and takes no requests until it is restarted; nothing was changed, and this can be retried at another gateway";
 
@@ -36,13 +33,6 @@ public final class DrainedGate implements ContainerRequestFilter, ContainerRespo
                     .type(MediaType.TEXT_PLAIN)
                     .entity(DRAINED)
                     .build());
-        }
-    }
-
-    @Override
-    public void filter(ContainerRequestContext request, ContainerResponseContext response) {
-        if (membership.isDrainedGateway()) {
-            response.getHeaders().putSingle(Probe.DRAINED_HEADER, "true");
         }
     }
 }

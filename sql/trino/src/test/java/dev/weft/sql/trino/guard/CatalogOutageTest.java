@@ -52,13 +52,22 @@ final class CatalogOutageTest {
                         e -> assertThat(e.getErrorCode().getName()).isEqualTo(code));
     }
 
+    @ParameterizedTest
+    @CsvSource({"admin", "newcomer"})
+    void aPasswordThatMayBeNewIsNotCalledWrong(String user) {
+        var logins = new Logins(failingAt("snapshot"), Secret.of("a secret that is the same in every run"), 1);
+
+        assertThatThrownBy(() -> logins.verify(user, "set during the outage", new Logins.Client("here", "1")))
+                .hasMessageContaining("can be retried");
+    }
+
     @Test
     void aPasswordThatMayHaveBeenChangedGivesNoRights() {
         Secret secret = Secret.of("a secret that is the same in every run");
         Catalog cutOff = failingAt("snapshot");
         var here = new Logins.Client("here", "1");
         Logins logins = new Logins(cutOff, secret, 1);
-        assertThat(logins.verify("admin", "a guess", here)).isEqualTo(SignIn.REFUSED);
+        assertThatThrownBy(() -> logins.verify("admin", "a guess", here)).isInstanceOf(Logins.Unknown.class);
 
         SignIn signIn = logins.verify("admin", Logins.firstPassword(secret), here);
         var context = new ConnectorSecurityContext(
