@@ -11,6 +11,7 @@
 
 **Cause.** Five and six fields were read as two dialects of the library. One takes a day beside a weekday to mean either, and the other both. Each misreads some ranges.
 
-**Fix.** `CronFields` rewrites each range as a list, and a day beside a weekday as two expressions, of which the earlier time counts. One dialect reads the result. It agreed with a plain matcher on 26,372 random schedules. Of 12,000 others, with unusual forms, it refused none that the old code accepted, so a stored schedule goes on working. Two of the new tests failed before the fix.
+**Fix.** `CronFields` rewrites each range as a list, and a day beside a weekday as two expressions, of which the earlier time counts. One dialect reads the result. It agreed with a plain matcher on 26,372 random schedules. Two of the new tests failed before the fix.
+At first it refused the library's forms with bars, such as `0 22 * * 1-5 || 0 6 * * 6`, so a stored schedule of that form never ran again. A tester found that, and `severalSchedulesInOneKeepTheirMeaning` failed on it. Now, of 200,000 random texts with unusual forms, it refuses none that the old code accepted.
 
 **Cost.** A stored schedule of six fields with both a day and a weekday now runs when either matches, from its next run on.

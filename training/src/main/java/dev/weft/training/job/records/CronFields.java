@@ -23,8 +23,28 @@ final class CronFields {
 
     /** Expressions of six fields, none of which has both a day and a weekday. The schedule is due when any of them is. */
     static List<String> alternatives(String cron) {
-        List<String> fields =
-                new ArrayList<>(List.of(cron.strip().toUpperCase(Locale.ROOT).split("\\s+")));
+        return Stream.of(cron.toUpperCase(Locale.ROOT).split("\\|\\|"))
+                .flatMap(part -> withoutBars(part.strip().split("\\s+")))
+                .flatMap(fields -> alternatives(fields).stream())
+                .toList();
+    }
+
+    /** The library reads {@code 0|30 9|10 * * *} as two schedules, each with its own choice from every field that has bars. */
+    private static Stream<List<String>> withoutBars(String[] fields) {
+        List<String[]> choices =
+                Stream.of(fields).map(field -> field.split("\\|")).toList();
+        int count = choices.stream().mapToInt(field -> field.length).max().orElse(1);
+        if (choices.stream().anyMatch(field -> field.length != 1 && field.length != count)) {
+            throw new IllegalArgumentException("The fields have different numbers of bars");
+        }
+        return IntStream.range(0, count)
+                .mapToObj(index -> choices.stream()
+                        .map(field -> field[field.length == 1 ? 0 : index])
+                        .toList());
+    }
+
+    private static List<String> alternatives(List<String> written) {
+        List<String> fields = new ArrayList<>(written);
         if (fields.size() == 5) {
             fields.addFirst("0");
         }

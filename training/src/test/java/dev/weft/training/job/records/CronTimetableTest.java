@@ -98,6 +98,15 @@ final class CronTimetableTest {
     }
 
     @Test
+    void severalSchedulesInOneKeepTheirMeaning() {
+        for (String cron : List.of("0 22 8 * * || 0 6 * * 6", "0 22 8 * *||0 6 * * 6", "0 22|6 8|* * *|6")) {
+            assertThat(firstTimes(cron, 3))
+                    .as(cron)
+                    .containsExactly("2027-01-08T22:00:00Z", "2027-01-09T06:00:00Z", "2027-01-16T06:00:00Z");
+        }
+    }
+
+    @Test
     void aRangeOutsideItsFieldIsRefused() {
         for (String cron :
                 List.of("0 22-24 * * *", "0 22 0-5 * *", "0 22 * * 1-8", "0 1-5/0 * * *", "0 22 * MON-FRI *")) {
