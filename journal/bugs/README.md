@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 480, 455 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 481, 456 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -314,6 +314,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A search for orphans through a catalog service deleted all files of a table that had just taken the name](search-for-orphans-emptied-a-renamed-table.md) |  | fixed |
 | LOSS | [Repeating a restore that had broken off overwrote rows that were confirmed meanwhile](second-restore-overwrote-confirmed-rows.md) | E7 | fixed |
 | LOSS | [A drop through a catalog service deleted the files of a table that was renamed meanwhile](service-drop-destroyed-a-renamed-table.md) |  | fixed |
+| LOSS | [A drop through a REST catalog deleted the files of a table that stayed under a name which SQL cannot write](service-drop-emptied-a-table-that-sql-cannot-name.md) |  | fixed |
 | LOSS | [A slow drop of a folder of Parquet deleted the manifest of the next table of that name](slow-drop-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow withdrawal of a folder of Parquet could delete the manifest of the next table of that name](slow-withdrawal-took-the-next-folders-manifest.md) |  | fixed |
 | LOSS | [A slow writer overwrote an Iceberg table that had been dropped and made again](slow-writer-overwrote-a-new-iceberg-table.md) | E19 | fixed |

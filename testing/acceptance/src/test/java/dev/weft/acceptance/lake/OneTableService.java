@@ -26,6 +26,7 @@ final class OneTableService implements AutoCloseable {
     static final int NO_ANSWER = 0;
 
     private static final String TABLES = "/v1/namespaces/main/tables";
+    private static final String BELOW_MAIN = "parent=main";
     private static final String TABLE = TABLES + "/t";
 
     private static final Pattern EXPECTED_SNAPSHOT =
@@ -60,6 +61,19 @@ final class OneTableService implements AutoCloseable {
     /** Adds a second table, which can only be looked at. */
     void alsoList(String table, Path version) throws IOException {
         list(table, description(version));
+    }
+
+    /** Adds a table in a second namespace, which lies below main if its name begins with that and a dot. */
+    void alsoListIn(String namespace, String table, Path version) throws IOException {
+        String levels = "[\"%s\"]".formatted(namespace.replace(".", "\", \""));
+        if (namespace.startsWith("main.")) {
+            answers.put(BELOW_MAIN, "{\"namespaces\": [%s]}".formatted(levels));
+        } else {
+            answers.put("/v1/namespaces", "{\"namespaces\": [[\"main\"], %s]}".formatted(levels));
+        }
+        String tables = "/v1/namespaces/%s/tables".formatted(namespace.replace('.', '\037'));
+        answers.put(tables, "{\"identifiers\": [{\"namespace\": %s, \"name\": \"%s\"}]}".formatted(levels, table));
+        answers.put(tables + "/" + table, description(version));
     }
 
     private void list(String table, String description) {
@@ -124,6 +138,9 @@ final class OneTableService implements AutoCloseable {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
             String known = path.equals(TABLES) ? listing() : answers.get(path);
+            if (String.valueOf(exchange.getRequestURI().getQuery()).contains(BELOW_MAIN)) {
+                known = answers.getOrDefault(BELOW_MAIN, known);
+            }
             Optional.ofNullable(events.remove(exchange.getRequestMethod() + " " + path))
                     .ifPresent(Runnable::run);
             if (isStaleCommit(new String(exchange.getRequestBody().readAllBytes(), UTF_8))) {

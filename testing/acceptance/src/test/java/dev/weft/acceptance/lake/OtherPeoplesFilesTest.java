@@ -3,6 +3,7 @@ package dev.weft.acceptance.lake;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
@@ -960,6 +961,30 @@ final class OtherPeoplesFilesTest {
 
                 lake.execute("DROP TABLE twinned.main.twin");
                 assertThat(version).doesNotExist();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"capital, main, T", "schema, Archive, kept", "nested, main.archive, kept"})
+    void soDoesOneWhoseOtherNameCannotBeWrittenInSql(String name, String namespace, String table) throws IOException {
+        try (var lake = Warehouse.attach(name, "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Map<String, Integer> files = lake.files();
+            Path version = lake.folder().resolve("t/metadata/v1.metadata.json");
+            try (var service = new OneTableService(version)) {
+                if (namespace.equals("main")) {
+                    service.alsoList(table, version);
+                } else {
+                    service.alsoListIn(namespace, table, version);
+                }
+                lake.execute(service.attachment("twin_" + name, keys(s3.endpoint())));
+                Throwable search = catchThrowable(
+                        () -> lake.execute("ALTER TABLE twin_%s.main.t EXECUTE remove_orphan_files".formatted(name)));
+                lake.execute("DROP TABLE twin_%s.main.t".formatted(name));
+
+                assertThat(lake.files()).isEqualTo(files);
+                assertThat(search).hasMessageContaining("%s.%s writes there too", namespace, table);
             }
         }
     }

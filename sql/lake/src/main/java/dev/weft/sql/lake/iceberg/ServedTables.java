@@ -38,6 +38,7 @@ import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /**
  * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by folder in
@@ -178,18 +180,19 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
     }
 
-    private Lodgers<SchemaTableName> lodgersOf(ConnectorSession session, IcebergTableExecuteHandle host) {
-        List<SchemaTableName> others = listedTables(session).stream()
-                .filter(table -> !table.equals(host.schemaTableName()))
-                .toList();
-        return new Lodgers<>(
-                Location.of(host.tableLocation()), others, table -> List.of(currentVersion(session, table)));
+    /** A catalog can be set to find the host although the service spells its name with capitals. */
+    private Lodgers<ListedTable> lodgersOf(ConnectorSession session, IcebergTableExecuteHandle host) {
+        String name = host.schemaTableName().toString();
+        List<ListedTable> others = new ArrayList<>(listedTables(session));
+        others.stream()
+                .filter(table -> table.name().equalsIgnoreCase(name))
+                .max(Comparator.comparing(table -> table.name().equals(name)))
+                .ifPresent(others::remove);
+        return new Lodgers<>(Location.of(host.tableLocation()), others, table -> List.of(table.currentVersion()));
     }
 
-    private List<SchemaTableName> listedTables(ConnectorSession session) {
-        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-            return catalogs.get().create(session.getIdentity()).listIcebergTables(session, List.of());
-        }
+    private List<ListedTable> listedTables(ConnectorSession session) {
+        return ListedTable.all(() -> catalogs.get().create(session.getIdentity()), session);
     }
 
     private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
@@ -269,7 +272,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
         try {
             Set<String> listed = listedTables(session).stream()
-                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, name -> identityOf(session, name)))
+                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, ServedTables::identityOfListed))
                     .flatMap(Optional::stream)
                     .collect(Collectors.toSet());
             for (Forgotten table : tables) {
@@ -286,13 +289,14 @@ final class ServedTables extends AbstractConfigurationAwareModule {
     }
 
     /** Returns nothing for a table that is gone, or that is closed to our keys, as the dropped one was not. */
-    private Optional<String> identityOf(ConnectorSession session, SchemaTableName table) {
+    private static Optional<String> identityOfListed(ListedTable table) {
         try {
-            return Optional.of(identityOf(currentVersion(session, table)));
+            return Optional.of(identityOf(table.currentVersion()));
         } catch (RuntimeException e) {
             if (Throwables.getCausalChain(e).stream()
-                    .anyMatch(
-                            cause -> cause instanceof TableNotFoundException || cause instanceof ForbiddenException)) {
+                    .anyMatch(cause -> cause instanceof TableNotFoundException
+                            || cause instanceof NoSuchTableException
+                            || cause instanceof ForbiddenException)) {
                 return Optional.empty();
             }
             throw e;
