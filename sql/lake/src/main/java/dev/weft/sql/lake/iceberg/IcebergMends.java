@@ -22,7 +22,6 @@ import io.trino.plugin.iceberg.TypeConverter;
 import io.trino.plugin.iceberg.delete.DeleteFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
@@ -30,9 +29,7 @@ import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.predicate.ValueSet;
-import io.trino.spi.type.BigintType;
 import io.trino.spi.type.DecimalType;
-import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
@@ -54,15 +51,11 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Types;
 
 /** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
 public final class IcebergMends {
-    /** At a greater width, Iceberg's truncation of an integer overflows, so its partitions say nothing of their rows. */
-    static final int WIDEST_SOUND_TRUNCATION = 1 << 30;
-
     private IcebergMends() {}
 
     /**
@@ -124,83 +117,12 @@ public final class IcebergMends {
                             transform.valueTransform().apply(TypeUtils.writeNativeValue(range.getType(), bound), 0))
                     .toList();
             return (boolean) original.invoke(field, transform, range, equal)
-                    && TruncationMends.widthOf(field.transform()) <= WIDEST_SOUND_TRUNCATION
+                    && TruncationMends.isSound(field.transform())
                     && !(transform.temporal() && partitions.stream().anyMatch(partition -> (long) partition <= 0));
         } catch (TrinoException _) {
             // A bound is in no partition that can be stored.
             return false;
         }
-    }
-
-    /** A bound that is truncated to below the least number wraps round, and would rule every partition out. */
-    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
-    public static Object partitionsOfIntegers(
-            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return cannotProject(truncate, condition, condition.op() == Expression.Operation.LT)
-                ? null
-                : original.invoke(truncate, name, condition);
-    }
-
-    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.project")
-    public static Object partitionsOfBigints(
-            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return partitionsOfIntegers(original, truncate, name, condition);
-    }
-
-    /** The same faults would show that a whole partition matches. They can come from the number just below the bound. */
-    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.projectStrict")
-    public static Object wholePartitionsOfIntegers(
-            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return cannotProject(truncate, condition, true) ? null : original.invoke(truncate, name, condition);
-    }
-
-    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.projectStrict")
-    public static Object wholePartitionsOfBigints(
-            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
-        return wholePartitionsOfIntegers(original, truncate, name, condition);
-    }
-
-    private static boolean cannotProject(Object truncate, BoundPredicate<?> condition, boolean fromBelowTheBound) {
-        int width = TruncationMends.widthOf(truncate);
-        if (width > WIDEST_SOUND_TRUNCATION) {
-            // NULL has its own partition at any width, and Trino relies on that.
-            return !condition.isUnaryPredicate();
-        }
-        if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
-            return false;
-        }
-        var bound = (Number) condition.asLiteralPredicate().literal().value();
-        long least = bound instanceof Integer ? Integer.MIN_VALUE : Long.MIN_VALUE;
-        return isBelowFirstPartition(bound.longValue(), least, width)
-                || (fromBelowTheBound && isBelowFirstPartition(bound.longValue() - 1, least, width));
-    }
-
-    @Mend("plugin/iceberg/PartitionTransforms.truncateInteger")
-    public static long partitionOfInteger(MethodHandle original, Block values, int position, int width)
-            throws Throwable {
-        checkHasPartition(IntegerType.INTEGER.getInt(values, position), Integer.MIN_VALUE, width);
-        return (long) original.invoke(values, position, width);
-    }
-
-    /** Such a number would be stored in a positive partition, where no filter for negative ones finds it. */
-    @Mend("plugin/iceberg/PartitionTransforms.truncateBigint")
-    public static long partitionOfBigint(MethodHandle original, Block values, int position, int width)
-            throws Throwable {
-        checkHasPartition(BigintType.BIGINT.getLong(values, position), Long.MIN_VALUE, width);
-        return (long) original.invoke(values, position, width);
-    }
-
-    private static void checkHasPartition(long value, long least, int width) {
-        if (isBelowFirstPartition(value, least, width)) {
-            throw new TrinoException(
-                    StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "%d is too low to be truncated to a multiple of %d; partition the table in another way"
-                            .formatted(value, width));
-        }
-    }
-
-    private static boolean isBelowFirstPartition(long value, long least, int width) {
-        return value < least + Math.floorMod(value, width);
     }
 
     /** Trino reads a JSON number as a decimal, which has no -0.0. So floating values are all written as texts. */

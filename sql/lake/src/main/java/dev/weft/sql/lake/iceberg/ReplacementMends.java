@@ -11,7 +11,6 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
@@ -82,9 +81,8 @@ public final class ReplacementMends {
     @Mend("plugin/iceberg/catalog/glue/GlueIcebergTableOperations.commitToExistingTable")
     public static void commitToGlue(MethodHandle original, Object table, TableMetadata base, TableMetadata next)
             throws Throwable {
-        Field location = AbstractIcebergTableOperations.class.getDeclaredField("location");
-        location.setAccessible(true);
-        if (base != null && ((Optional<?>) location.get(table)).isPresent()) {
+        var location = (Optional<?>) PrivateFields.read(table, AbstractIcebergTableOperations.class, "location");
+        if (base != null && location.isPresent()) {
             Method lookUp =
                     AbstractIcebergTableOperations.class.getDeclaredMethod("getRefreshedLocation", boolean.class);
             lookUp.setAccessible(true);

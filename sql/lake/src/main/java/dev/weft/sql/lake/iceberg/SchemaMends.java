@@ -9,7 +9,6 @@ import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.type.RowType;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -78,9 +77,7 @@ public final class SchemaMends {
     /** Trino lets a column go by whose values another program has deleted rows, and those files cannot be read without it. */
     @Mend("/org/apache/iceberg/SchemaUpdate.commit")
     public static void commitSchema(MethodHandle original, Object change) throws Throwable {
-        Field operations = change.getClass().getDeclaredField("ops");
-        operations.setAccessible(true);
-        var table = (TableOperations) operations.get(change);
+        var table = (TableOperations) PrivateFields.read(change, change.getClass(), "ops");
         TableMetadata now = table.current();
         Set<Integer> dropped =
                 new HashSet<>(TypeUtil.indexById(now.schema().asStruct()).keySet());

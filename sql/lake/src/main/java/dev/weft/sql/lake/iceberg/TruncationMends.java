@@ -8,8 +8,12 @@ import static org.apache.iceberg.expressions.Expression.Operation.LT;
 import static org.apache.iceberg.expressions.Expression.Operation.LT_EQ;
 
 import dev.weft.sql.spi.Mend;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.IntegerType;
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +31,14 @@ import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 
 /**
- * Other writers truncate the lowest numbers of a type to a multiple that wraps round, so that their partition seems to be the
- * greatest. Conditions must judge it by the numbers that it holds, as they must a partition of one value. The engine's agent finds this class by its name.
+ * Cures for partitions that are made by truncation. The lowest numbers of a type truncate to a multiple that wraps round, so that their partition
+ * seems to be the greatest. Weft stores no such number, but other writers do, and conditions must judge that partition by the numbers that
+ * it holds, as they must a partition of one value. The engine's agent finds this class by its name.
  */
 public final class TruncationMends {
+    /** At a greater width, Iceberg's truncation of an integer overflows, so its partitions say nothing of their rows. */
+    private static final int WIDEST_SOUND_TRUNCATION = 1 << 30;
+
     private static final Set<Expression.Operation> COMPARISONS = Set.of(LT, LT_EQ, GT, GT_EQ, EQ, IN);
 
     /** The types of which a transform can leave one value in each partition. */
@@ -46,7 +54,8 @@ public final class TruncationMends {
     public static Expression partitionsToRead(MethodHandle original, Object projection, BoundPredicate<?> condition)
             throws Throwable {
         var partitions = (Expression) original.invoke(projection, condition);
-        var spec = (PartitionSpec) valueOf(projection, projection.getClass().getSuperclass(), "spec");
+        var spec = (PartitionSpec)
+                PrivateFields.read(projection, projection.getClass().getSuperclass(), "spec");
         for (Wrapped wrapped : wrappedPartitions(spec, condition)) {
             String name = wrapped.field().name();
             partitions = wrapped.some()
@@ -60,9 +69,10 @@ public final class TruncationMends {
     @Mend("/org/apache/iceberg/expressions/ResidualEvaluator$ResidualVisitor.predicate")
     public static Expression leftToTest(MethodHandle original, Object visitor, BoundPredicate<?> condition)
             throws Throwable {
-        Object evaluator = valueOf(visitor, visitor.getClass(), "this$0");
-        var spec = (PartitionSpec) valueOf(evaluator, visitor.getClass().getEnclosingClass(), "spec");
-        var partition = (StructLike) valueOf(visitor, visitor.getClass(), "struct");
+        Object evaluator = PrivateFields.read(visitor, visitor.getClass(), "this$0");
+        var spec =
+                (PartitionSpec) PrivateFields.read(evaluator, visitor.getClass().getEnclosingClass(), "spec");
+        var partition = (StructLike) PrivateFields.read(visitor, visitor.getClass(), "struct");
         for (Wrapped wrapped : wrappedPartitions(spec, condition)) {
             if (partition.get(spec.fields().indexOf(wrapped.field()), Object.class) instanceof Number value
                     && value.longValue() == wrapped.value()) {
@@ -108,7 +118,7 @@ public final class TruncationMends {
             for (long least :
                     wide ? List.of(Long.MIN_VALUE, (long) Integer.MIN_VALUE) : List.of((long) Integer.MIN_VALUE)) {
                 int excess = Math.floorMod(least, width);
-                if (excess != 0 && width <= IcebergMends.WIDEST_SOUND_TRUNCATION) {
+                if (excess != 0 && width <= WIDEST_SOUND_TRUNCATION) {
                     long value = least == Integer.MIN_VALUE ? (int) (least - excess) : least - excess;
                     long greatest = least + (width - excess - 1);
                     // An answer can change only at a number that the condition names.
@@ -122,8 +132,83 @@ public final class TruncationMends {
         return found;
     }
 
+    /** A bound that is truncated to below the least number wraps round, and would rule every partition out. */
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
+    public static Object partitionsOfIntegers(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return cannotProject(truncate, condition, condition.op() == Expression.Operation.LT)
+                ? null
+                : original.invoke(truncate, name, condition);
+    }
+
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.project")
+    public static Object partitionsOfBigints(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return partitionsOfIntegers(original, truncate, name, condition);
+    }
+
+    /** The same faults would show that a whole partition matches. They can come from the number just below the bound. */
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.projectStrict")
+    public static Object wholePartitionsOfIntegers(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return cannotProject(truncate, condition, true) ? null : original.invoke(truncate, name, condition);
+    }
+
+    @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.projectStrict")
+    public static Object wholePartitionsOfBigints(
+            MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
+        return wholePartitionsOfIntegers(original, truncate, name, condition);
+    }
+
+    private static boolean cannotProject(Object truncate, BoundPredicate<?> condition, boolean fromBelowTheBound) {
+        int width = widthOf(truncate);
+        if (width > WIDEST_SOUND_TRUNCATION) {
+            // NULL has its own partition at any width, and Trino relies on that.
+            return !condition.isUnaryPredicate();
+        }
+        if (!condition.isLiteralPredicate() || condition.op() == Expression.Operation.EQ) {
+            return false;
+        }
+        var bound = (Number) condition.asLiteralPredicate().literal().value();
+        long least = bound instanceof Integer ? Integer.MIN_VALUE : Long.MIN_VALUE;
+        return isBelowFirstPartition(bound.longValue(), least, width)
+                || (fromBelowTheBound && isBelowFirstPartition(bound.longValue() - 1, least, width));
+    }
+
+    @Mend("plugin/iceberg/PartitionTransforms.truncateInteger")
+    public static long partitionOfInteger(MethodHandle original, Block values, int position, int width)
+            throws Throwable {
+        checkHasPartition(IntegerType.INTEGER.getInt(values, position), Integer.MIN_VALUE, width);
+        return (long) original.invoke(values, position, width);
+    }
+
+    /** Such a number would be stored in a positive partition, where no filter for negative ones finds it. */
+    @Mend("plugin/iceberg/PartitionTransforms.truncateBigint")
+    public static long partitionOfBigint(MethodHandle original, Block values, int position, int width)
+            throws Throwable {
+        checkHasPartition(BigintType.BIGINT.getLong(values, position), Long.MIN_VALUE, width);
+        return (long) original.invoke(values, position, width);
+    }
+
+    private static void checkHasPartition(long value, long least, int width) {
+        if (isBelowFirstPartition(value, least, width)) {
+            throw new TrinoException(
+                    StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "%d is too low to be truncated to a multiple of %d; partition the table in another way"
+                            .formatted(value, width));
+        }
+    }
+
+    private static boolean isBelowFirstPartition(long value, long least, int width) {
+        return value < least + Math.floorMod(value, width);
+    }
+
+    static boolean isSound(Object transform) {
+        return widthOf(transform) <= WIDEST_SOUND_TRUNCATION;
+    }
+
     /** The width of a truncation. Any other transform has 1, at which nothing wraps round. */
-    static int widthOf(Object transform) {
+    private static int widthOf(Object transform) {
         String text = transform.toString();
         return text.startsWith("truncate[") ? Integer.parseInt(text.replaceAll("\\D", "")) : 1;
     }
@@ -136,11 +221,5 @@ public final class TruncationMends {
         return condition.isSetPredicate()
                 ? condition.asSetPredicate().literalSet()
                 : Set.of(condition.asLiteralPredicate().literal().value());
-    }
-
-    private static Object valueOf(Object owner, Class<?> type, String name) throws ReflectiveOperationException {
-        Field field = type.getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 }
