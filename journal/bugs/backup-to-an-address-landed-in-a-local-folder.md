@@ -11,6 +11,6 @@
 
 **Cause.** Any text was taken for a path, and missing folders were made.
 
-**Fix.** Every file or folder on the command line is read by `LocalPaths`, which refuses one that begins like an address. The tester's case showed the bug on the old code; the new test was run only with the fix.
+**Fix.** Every file or folder on the command line is read by `LocalPaths`, which refuses one that begins like an address. At first that missed `me@nas:/b` and `10.0.0.1:/b`, which a tester found; those two cases of the test failed until it was widened. The other cases were run only with the fix.
 
 **Cost.** A relative path whose first folder ends in a colon needs `./` in front.

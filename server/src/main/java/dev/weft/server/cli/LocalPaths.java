@@ -6,7 +6,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads the names of files and folders on the command line. */
 public final class LocalPaths {
-    private static final Pattern ADDRESS = Pattern.compile("([a-z][a-z0-9+.-]*):/", Pattern.CASE_INSENSITIVE);
+    private static final Pattern ADDRESS = Pattern.compile("([^/]+):/");
 
     private LocalPaths() {}
 

@@ -15,6 +15,8 @@ final class AddressForPathTest {
     @ValueSource(
             strings = {
                 "backup s3://bucket/weft",
+                "backup me@nas:/weft",
+                "backup 10.0.0.1:/weft",
                 "restore s3://bucket/weft",
                 "unload t gs://bucket/t.csv",
                 "export m file:/tmp/m.safetensors",
