@@ -58,12 +58,7 @@ final class RightsTest {
             service.add("source", "SELECT CAST('open' AS varchar) x", "");
             service.add("honest", "SELECT x FROM served.main.source", "\"trino.run-as-owner\": \"a stranger\"");
             Sql reader = user("lakeside");
-            run(
-                    admin,
-                    "CREATE TABLE salaries AS SELECT CAST('secret' AS varchar) x",
-                    ("CREATE CATALOG served USING iceberg WITH (\"iceberg.catalog.type\" = 'rest',"
-                                    + " \"iceberg.rest-catalog.uri\" = '%s', \"s3.region\" = 'us-east-1')")
-                            .formatted(service.address()));
+            run(admin, "CREATE TABLE salaries AS SELECT CAST('secret' AS varchar) x", service.attachment("served"));
             denied(reader, "TABLE served.main.honest");
             admin.run("GRANT SELECT ON CATALOG served TO lakeside");
 
@@ -72,6 +67,24 @@ final class RightsTest {
             denied(admin, "TABLE served.main.invoked");
             assertThat(reader.column("TABLE served.main.honest")).containsExactly("open");
             admin.run("DROP CATALOG served");
+        }
+    }
+
+    @Test
+    void aListingPassesOverWhatAServiceKeepsForOthers() throws IOException {
+        try (var service = new ViewService()) {
+            service.listOthersObjects();
+            admin.run(service.attachment("shared"));
+            try {
+                assertThat(admin.column("SHOW TABLES FROM shared.main")).containsExactly("closed", "of_spark");
+                assertThat(admin.rows("SELECT * FROM shared.information_schema.columns WHERE table_schema = 'main'"))
+                        .isEmpty();
+                assertThat(admin.column("SELECT table_name FROM system.metadata.table_comments"
+                                + " WHERE catalog_name = 'shared' AND schema_name = 'main'"))
+                        .contains("closed");
+            } finally {
+                admin.run("DROP CATALOG shared");
+            }
         }
     }
 

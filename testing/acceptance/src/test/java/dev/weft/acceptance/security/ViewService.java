@@ -18,6 +18,7 @@ final class ViewService implements AutoCloseable {
     private final HttpServer server;
     private final Map<String, String> answers = new ConcurrentHashMap<>(Map.of(
             "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
+            "/v1/namespaces/main", "{\"namespace\": [\"main\"]}",
             "/v1/namespaces", "{\"namespaces\": [[\"main\"]]}"));
 
     ViewService() throws IOException {
@@ -26,8 +27,12 @@ final class ViewService implements AutoCloseable {
         server.start();
     }
 
-    String address() {
-        return "http://127.0.0.1:" + ports.first();
+    /** The statement that attaches this service. */
+    String attachment(String catalog) {
+        return """
+                CREATE CATALOG %s USING iceberg WITH (
+                    "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = 'http://127.0.0.1:%d', "s3.region" = 'us-east-1')
+                """.formatted(catalog, ports.first());
     }
 
     /**
@@ -36,24 +41,37 @@ final class ViewService implements AutoCloseable {
      * @param properties the inside of a JSON object
      */
     void add(String name, String query, String properties) {
+        add(name, "trino", query, properties);
+    }
+
+    /** Lists a view that Spark has made, and a table that is closed to whoever asks. */
+    void listOthersObjects() {
+        add("of_spark", "spark", "select 'x' x", "");
+        String listing = "{\"identifiers\": [{\"namespace\": [\"main\"], \"name\": \"%s\"}]}";
+        answers.put("/v1/namespaces/main/views", listing.formatted("of_spark"));
+        answers.put("/v1/namespaces/main/tables", listing.formatted("closed"));
+    }
+
+    private void add(String name, String dialect, String query, String properties) {
         answers.put("/v1/namespaces/main/views/" + name, """
                 {"metadata-location": "s3://lake/view.json", "metadata": {
                     "view-uuid": "%s", "format-version": 1, "location": "s3://lake/view", "properties": {%s},
                     "schemas": [{"schema-id": 0, "type": "struct", "fields": [{"id": 1, "name": "x", "required": false, "type": "string"}]}],
                     "current-version-id": 1, "version-log": [],
                     "versions": [{"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {}, "default-namespace": ["main"],
-                        "representations": [{"type": "sql", "dialect": "trino", "sql": "%s"}]}]}}
-                """.formatted(UUID.randomUUID(), properties, query));
+                        "representations": [{"type": "sql", "dialect": "%s", "sql": "%s"}]}]}}
+                """.formatted(UUID.randomUUID(), properties, dialect, query));
     }
 
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
-            String known = answers.get(exchange.getRequestURI().getPath());
-            byte[] body = (known == null
-                            ? "{\"error\": {\"message\": \"none\", \"type\": \"NotFound\", \"code\": 404}}"
-                            : known)
+            String path = exchange.getRequestURI().getPath();
+            int status = answers.containsKey(path) ? 200 : path.endsWith("/tables/closed") ? 403 : 404;
+            byte[] body = answers.getOrDefault(
+                            path,
+                            "{\"error\": {\"message\": \"no\", \"type\": \"No\", \"code\": %d}}".formatted(status))
                     .getBytes(UTF_8);
-            exchange.sendResponseHeaders(known == null ? 404 : 200, body.length);
+            exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }
     }

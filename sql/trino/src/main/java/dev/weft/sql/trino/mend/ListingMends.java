@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.StandardErrorCode.UNSUPPORTED_TABLE_TYPE;
 
+import com.google.common.base.Throwables;
 import dev.weft.sql.spi.Mend;
 import io.trino.Session;
 import io.trino.metadata.MetadataManager;
@@ -113,10 +114,19 @@ public final class ListingMends {
         }
     }
 
-    /** Whether the failure is about the name, and not about the cluster or the files. */
+    /** Whether the failure says that the name stands for nothing that we could read, and is not about the cluster or the files. */
     private static boolean showsNoTable(RuntimeException failure) {
         return failure instanceof TrinoException known
                 && (known.getErrorCode().getType() == ErrorType.USER_ERROR
-                        || known.getErrorCode().equals(UNSUPPORTED_TABLE_TYPE.toErrorCode()));
+                        || known.getErrorCode().equals(UNSUPPORTED_TABLE_TYPE.toErrorCode())
+                        || isKeptForOthers(known));
+    }
+
+    /** A catalog service also lists other engines' views, and tables that are closed to our keys. Its classes are of another loader. */
+    private static boolean isKeptForOthers(TrinoException failure) {
+        return failure.getErrorCode().getName().equals("ICEBERG_UNSUPPORTED_VIEW_DIALECT")
+                || Throwables.getCausalChain(failure).stream()
+                        .anyMatch(cause ->
+                                cause.getClass().getName().equals("org.apache.iceberg.exceptions.ForbiddenException"));
     }
 }
