@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 482, 457 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 483, 458 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -306,6 +306,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A commit that was paused before its last step landed on the next Iceberg table of that name](paused-commit-landed-on-the-next-table.md) |  | fixed |
 | LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
 | LOSS | [A refused CREATE MATERIALIZED VIEW deleted a whole folder of an Iceberg catalog](refused-view-deleted-a-folder.md) | E1 | fixed |
+| LOSS | [A commit that was sent to a catalog service twice left the table unreadable](repeated-commit-to-a-service-destroyed-the-table.md) |  | fixed |
 | LOSS | [A slow CREATE OR REPLACE was confirmed though a DROP TABLE had deleted its files](replace-committed-files-that-were-deleted.md) | E26 | fixed |
 | LOSS | [`CREATE OR REPLACE` through a catalog service undid the writes that were confirmed while it ran](replacement-through-a-service-undid-a-write.md) |  | fixed |
 | LOSS | [A replacement that gave a partition column another type broke an Iceberg table](replacement-with-a-retyped-partition-column-broke-the-table.md) |  | fixed |

@@ -24,12 +24,18 @@ final class OneTableGlue implements AutoCloseable {
     private volatile String version;
 
     private volatile int updates;
+    private volatile boolean failsAfterChange;
 
     OneTableGlue(String version) throws IOException {
         this.version = version;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 0);
         server.createContext("/", this::answer);
         server.start();
+    }
+
+    /** The next change is made, but is answered with a server's error. */
+    void failAfterNextChange() {
+        failsAfterChange = true;
     }
 
     /** The statement that attaches this service, with further properties. */
@@ -44,15 +50,28 @@ final class OneTableGlue implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            Matcher expected = EXPECTED_UPDATES.matcher(request);
-            boolean isStale = expected.find() && Integer.parseInt(expected.group(1)) != updates;
-            String known =
-                    isStale ? null : answerTo(exchange.getRequestHeaders().getFirst("X-Amz-Target"), request);
-            String failure = isStale ? "ConcurrentModificationException" : "EntityNotFoundException";
+            String operation = exchange.getRequestHeaders().getFirst("X-Amz-Target");
+            String conflict = conflictOf(operation, request);
+            int before = updates;
+            String known = conflict == null ? answerTo(operation, request) : null;
+            if (failsAfterChange && updates != before) {
+                failsAfterChange = false;
+                exchange.sendResponseHeaders(500, -1);
+                return;
+            }
+            String failure = conflict == null ? "EntityNotFoundException" : conflict;
             byte[] body = (known == null ? "{\"__type\": \"%s\"}".formatted(failure) : known).getBytes(UTF_8);
             exchange.sendResponseHeaders(known == null ? 400 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
+    }
+
+    private String conflictOf(String operation, String request) {
+        Matcher expected = EXPECTED_UPDATES.matcher(request);
+        if (expected.find() && Integer.parseInt(expected.group(1)) != updates) {
+            return "ConcurrentModificationException";
+        }
+        return operation.equals("AWSGlue.CreateTable") && version != null ? "AlreadyExistsException" : null;
     }
 
     private String answerTo(String operation, String request) {
@@ -63,7 +82,7 @@ final class OneTableGlue implements AutoCloseable {
                     {"Table": {"DatabaseName": "main", "Name": "t", "TableType": "EXTERNAL_TABLE", "VersionId": "%d",
                         "Parameters": {"table_type": "ICEBERG", "metadata_location": "%s"}}}
                     """.formatted(updates, version);
-            case "AWSGlue.UpdateTable", "AWSGlue.DeleteTable" -> {
+            case "AWSGlue.CreateTable", "AWSGlue.UpdateTable", "AWSGlue.DeleteTable" -> {
                 Matcher next = VERSION.matcher(request);
                 version = next.find() ? next.group(1) : null;
                 updates++;

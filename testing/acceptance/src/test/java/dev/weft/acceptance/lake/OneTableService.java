@@ -38,6 +38,8 @@ final class OneTableService implements AutoCloseable {
     private final HttpServer server;
     private final Map<String, Runnable> events = new ConcurrentHashMap<>();
     private volatile OptionalInt failure = OptionalInt.empty();
+    private volatile boolean asksToRepeat;
+    private volatile boolean hasAskedToRepeat;
 
     /** @param version the file of the table's current version, below the bucket {@code lake} */
     OneTableService(Path version) throws IOException {
@@ -111,6 +113,11 @@ final class OneTableService implements AutoCloseable {
         failure = OptionalInt.of(status);
     }
 
+    /** The next commit is answered with a plea to send it again, and all later ones as if it had been made. */
+    void askToRepeatNextCommit() {
+        asksToRepeat = true;
+    }
+
     /** Stands for another writer's commit. */
     void advanceTo(Path version) throws IOException {
         answers.put(TABLE, description(version));
@@ -143,7 +150,15 @@ final class OneTableService implements AutoCloseable {
             }
             Optional.ofNullable(events.remove(exchange.getRequestMethod() + " " + path))
                     .ifPresent(Runnable::run);
-            if (isStaleCommit(new String(exchange.getRequestBody().readAllBytes(), UTF_8))) {
+            String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            boolean commits = path.equals(TABLE) && exchange.getRequestMethod().equals("POST");
+            if (commits && asksToRepeat && !hasAskedToRepeat) {
+                hasAskedToRepeat = true;
+                exchange.getResponseHeaders().add("Retry-After", "1");
+                exchange.sendResponseHeaders(503, -1);
+                return;
+            }
+            if (commits && (hasAskedToRepeat || isStaleCommit(request))) {
                 send(
                         exchange,
                         409,

@@ -1008,6 +1008,43 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    @Test
+    void aCommitThatItsServiceAsksToRepeatKeepsItsFiles() throws IOException {
+        try (var lake = Warehouse.attach("repeated", "iceberg", "s3");
+                Sql writer = Sql.connect(cluster.jdbcUrl(0), "repeater")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("repeating", keys(s3.endpoint())));
+                service.askToRepeatNextCommit();
+                Throwable failure = catchThrowable(() -> writer.run("UPDATE repeating.main.t SET x = 2"));
+
+                assertThat(lake.files().keySet())
+                        .filteredOn(path -> path.contains("/snap-"))
+                        .hasSize(2);
+                assertThat(failure).hasMessageContaining("may or may not have been made");
+            }
+        }
+    }
+
+    /** Amazon's client sends each request again after a server's error, and Glue refuses it because the first has been applied. */
+    @Test
+    void soDoesOneThatIsSentToGlueTwice() throws IOException {
+        try (var lake = Warehouse.attach("resent", "iceberg", "s3");
+                var glue = new OneTableGlue(null);
+                Sql writer = Sql.connect(cluster.jdbcUrl(0), "resender")) {
+            lake.execute(glue.attachment("resending", keys(s3.endpoint())));
+            String creation = "CREATE TABLE # WITH (location = '%s/t') AS SELECT 1 x".formatted(lake.location());
+            int x = 0;
+            for (String change : List.of(creation, "UPDATE # SET x = 2", "CREATE OR REPLACE TABLE # AS SELECT 3 x")) {
+                glue.failAfterNextChange();
+                Throwable failure = catchThrowable(() -> writer.run(change.replace("#", "resending.main.t")));
+
+                assertThat(sql.column("TABLE resending.main.t")).as(change).containsExactly(++x);
+                assertThat(failure).as(change).hasMessageContaining("may or may not have been made");
+            }
+        }
+    }
+
     /** The commit's request is lost on its way, and the client makes no second attempt. */
     @ParameterizedTest
     @ValueSource(strings = {"iceberg", "parquet"})

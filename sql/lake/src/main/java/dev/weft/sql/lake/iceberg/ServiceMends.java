@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.iceberg;
 
+import dev.weft.sql.lake.folder.UnsettledWrites;
 import dev.weft.sql.spi.Mend;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
@@ -9,10 +10,11 @@ import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.Method;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
 
 /**
- * Iceberg repeats a drop whose answer from a REST service was lost. The second then finds nothing, so that a drop that was made is
- * called a failure, or it finds the next table of that name. The engine's agent finds this class by its name.
+ * The clients of catalog services repeat a change that may have been made. A second drop finds nothing, or the next table of that name.
+ * A second commit is refused, and Iceberg then deletes files of the first. The engine's agent finds this class by its name.
  */
 public final class ServiceMends {
     private ServiceMends() {}
@@ -21,7 +23,7 @@ public final class ServiceMends {
     public static boolean repeatsUnanswered(
             MethodHandle original, Object retries, HttpRequest request, IOException failure, int count, Object context)
             throws Throwable {
-        return !isDrop(request) && (boolean) original.invoke(retries, request, failure, count, context);
+        return !isChange(request) && (boolean) original.invoke(retries, request, failure, count, context);
     }
 
     /** A server's error may come from a proxy that has passed the request on. */
@@ -29,12 +31,33 @@ public final class ServiceMends {
     public static boolean repeatsFailed(
             MethodHandle original, Object retries, HttpResponse answer, int count, HttpContext context)
             throws Throwable {
-        boolean mayHaveDropped = answer.getCode() >= HttpStatus.SC_SERVER_ERROR
-                && isDrop(HttpCoreContext.cast(context).getRequest());
-        return !mayHaveDropped && (boolean) original.invoke(retries, answer, count, context);
+        boolean mayBeMade = answer.getCode() >= HttpStatus.SC_SERVER_ERROR
+                && isChange(HttpCoreContext.cast(context).getRequest());
+        return !mayBeMade && (boolean) original.invoke(retries, answer, count, context);
     }
 
-    private static boolean isDrop(HttpRequest request) {
-        return request != null && Method.DELETE.isSame(request.getMethod());
+    private static boolean isChange(HttpRequest request) {
+        return request != null && !Method.isSafe(request.getMethod());
+    }
+
+    @Mend("plugin/iceberg/catalog/glue/StatsRecordingGlueClient.createTable")
+    public static void createInGlue(MethodHandle original, Object glue, Object schema, Object table) throws Throwable {
+        doubtingRepetitions(() -> original.invoke(glue, schema, table));
+    }
+
+    @Mend("plugin/iceberg/catalog/glue/StatsRecordingGlueClient.updateTable")
+    public static void updateInGlue(MethodHandle original, Object glue, Object schema, Object table, Object version)
+            throws Throwable {
+        doubtingRepetitions(() -> original.invoke(glue, schema, table, version));
+    }
+
+    /** A refusal says nothing about an earlier attempt that got no clear answer. */
+    private static void doubtingRepetitions(ScopedValue.CallableOp<Object, Throwable> request) throws Throwable {
+        var attempts = new UnsettledWrites();
+        try {
+            attempts.watch(request);
+        } catch (RuntimeException e) {
+            throw attempts.any() ? new CommitStateUnknownException(e) : e;
+        }
     }
 }
