@@ -12,5 +12,6 @@
 **Cause.** It keeps its vote, and so its way to the catalog, until it is replaced. But the others send heartbeats only to members, and copy the audit log only from them. Only `/ready` asked whether the gateway was still one.
 
 **Fix.** Once it has learnt of its removal, `DrainedGate` refuses new statements and transfers with HTTP 410, and a command with several gateways goes on to the next. It may carry out a statement before it learns, so it also offers its log to the members, which copy it as they do each other's.
+At first a gateway that had also been replaced never learnt, since it gets no more entries, and so it failed its clients' commands for lack of a majority. A tester found that. Now a gateway that knows no leader asks the others each second whether it was removed, and believes a catalog that is newer than its own. `CatalogRecoveryTest.aDrainedGatewayThatGetsNoEntriesLearnsOfItsRemovalFromTheOthers` was run only with that change.
 
-**Cost.** There is one more call between gateways, `audit.offer`. Events that a drained gateway had not passed on stay on its disk if it never again reaches a member.
+**Cost.** There are two more calls between gateways, `audit.offer` and `member.removed`. Events that a drained gateway had not passed on stay on its disk if it never again reaches a member.

@@ -38,6 +38,7 @@ import java.util.function.UnaryOperator;
 /** A real node: the parts of this module, wired to sockets and a disk. */
 final class NetworkNode implements ClusterNode {
     private static final Logger log = Logger.get(NetworkNode.class);
+    private static final Duration REMOVAL_PERIOD = Duration.ofSeconds(1);
     private static final Duration VOTES_PERIOD = Duration.ofSeconds(2);
 
     private final NodeSettings settings;
@@ -49,7 +50,7 @@ final class NetworkNode implements ClusterNode {
     private final Handshake handshake;
     private final SocketRpc rpc;
     private final Catalog catalog;
-    private final Membership membership;
+    private final CatalogMembership membership;
 
     NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
         this.settings = settings;
@@ -91,6 +92,8 @@ final class NetworkNode implements ClusterNode {
             NodeTrouble.Part.DISK.publish(membership, disk::trouble);
             if (catalog instanceof RaftCatalog replicated) {
                 parts.register(new LeaderHandover(replicated, membership)::close);
+                parts.register(
+                        BackgroundLoop.start("removal", () -> REMOVAL_PERIOD, membership::askAboutRemoval)::close);
                 parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
             }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);

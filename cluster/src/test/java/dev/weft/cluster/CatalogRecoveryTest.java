@@ -604,6 +604,25 @@ final class CatalogRecoveryTest {
         cluster.awaitLeaderAmong(other, (drained + 2) % 3);
     }
 
+    /** A gateway that has been replaced gets no entries either. */
+    @Test
+    void aDrainedGatewayThatGetsNoEntriesLearnsOfItsRemovalFromTheOthers() {
+        start(3, 0);
+        ClusterNode drained = cluster.node(2);
+        String id = drained.self().id();
+        await("it to know the others", () -> drained.membership().members().size() == 3);
+        cluster.isolate(2);
+        await(
+                "its removal",
+                () -> succeeds(() -> cluster.catalog(0)
+                        .update(snapshot -> Member.in(snapshot, id).isPresent()
+                                ? Removals.of(snapshot, id)
+                                : Transaction.on(snapshot).build())));
+
+        await("it to hear of that", () -> drained.membership().isDrainedGateway());
+        assertThat(cluster.node(0).membership().isDrainedGateway()).isFalse();
+    }
+
     /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */
     @Test
     @KnownBug(value = "restart-with-a-gateway-down-stops-the-catalog", failsWith = "two gateways of three serve")

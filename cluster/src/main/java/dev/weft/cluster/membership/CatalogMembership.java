@@ -8,10 +8,12 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +21,10 @@ import java.util.function.Supplier;
 /** Members from the catalog, and their health from a {@link Liveness}. */
 public final class CatalogMembership implements Membership {
     static final Endpoint<Void, Void> PROBE = new Endpoint<>("member.probe", Void.class, Void.class);
+
+    /** Answers with the revision of a catalog in which the asking gateway is removed, or with 0. */
+    private static final Endpoint<Member, Long> REMOVED_AS_OF =
+            new Endpoint<>("member.removed", Member.class, Long.class);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -28,16 +34,25 @@ public final class CatalogMembership implements Membership {
     private final Liveness liveness;
     private final LocalReports reports;
     private final Executor probeThreads;
+    private final AtomicLong removedAsOf = new AtomicLong();
+    private final long joinedBy;
 
     public CatalogMembership(
             Member self, Catalog catalog, Rpc rpc, Liveness liveness, LocalReports reports, Executor probeThreads) {
         this.asStarted = self;
         this.catalog = catalog;
+        this.joinedBy = catalog.latest().revision();
         this.rpc = rpc;
         this.liveness = liveness;
         this.reports = reports;
         this.probeThreads = probeThreads;
         rpc.handle(PROBE, _ -> null);
+        if (self.gateway()) {
+            rpc.handle(REMOVED_AS_OF, gateway -> {
+                Snapshot latest = catalog.latest();
+                return isRemovedIn(latest, gateway) ? latest.revision() : 0L;
+            });
+        }
     }
 
     @Override
@@ -62,9 +77,30 @@ public final class CatalogMembership implements Membership {
 
     @Override
     public boolean isDrainedGateway() {
+        Snapshot latest = catalog.latest();
+        // What another gateway says counts only if its catalog is newer, since this one may have joined again.
         return asStarted.gateway()
-                && member(asStarted.id()).isEmpty()
-                && MembershipRules.wasRemoved(catalog.latest(), asStarted.address());
+                && (isRemovedIn(latest, asStarted) || removedAsOf.get() > Math.max(latest.revision(), joinedBy));
+    }
+
+    /** A gateway that has been replaced is sent no more of the catalog. So one that knows no leader asks whether it was removed. */
+    public void askAboutRemoval() {
+        if (leader().isPresent()) {
+            return;
+        }
+        for (Member other : members()) {
+            if (other.gateway() && !other.id().equals(asStarted.id())) {
+                try {
+                    removedAsOf.accumulateAndGet(rpc.call(other, REMOVED_AS_OF, asStarted, PROBE_TIMEOUT), Math::max);
+                } catch (RpcException _) {
+                    // That gateway is down or out of reach, and will be asked again.
+                }
+            }
+        }
+    }
+
+    private static boolean isRemovedIn(Snapshot snapshot, Member gateway) {
+        return Member.in(snapshot, gateway.id()).isEmpty() && MembershipRules.wasRemoved(snapshot, gateway.address());
     }
 
     @Override
