@@ -19,3 +19,22 @@ SELECT holdout_loss > 0 AS judged FROM long_features.versions WHERE version = 1;
 > judged
 > true
 DROP MODEL long_features;
+
+-- Timestamps of any precision are listed with all their digits, and with their zone.
+CREATE MODEL precise_ids WITH (label = 'y', id = 'id', batch_size = 2) AS
+SELECT * FROM (VALUES (TIMESTAMP '1969-12-31 23:59:59.123456789', 1, true), (TIMESTAMP '2020-01-01 00:00:00.000000001', 2, false)) t(id, x, y);
+-- quiet
+TRAIN MODEL precise_ids TO VERSION 1;
+SELECT CAST(id AS varchar) AS id FROM TABLE(training_batch('precise_ids', 1)) ORDER BY 1;
+> id
+> 1969-12-31 23:59:59.123456789
+> 2020-01-01 00:00:00.000000001
+CREATE OR REPLACE MODEL precise_ids WITH (label = 'y', id = 'id', batch_size = 2) AS
+SELECT * FROM (VALUES (TIMESTAMP '1969-12-31 23:59:59.123456 UTC', 1, true), (TIMESTAMP '2020-01-01 00:00:00.000001 Asia/Tokyo', 2, false)) t(id, x, y);
+-- quiet
+TRAIN MODEL precise_ids TO VERSION 1;
+SELECT CAST(id AS varchar) AS id FROM TABLE(training_batch('precise_ids', 1)) ORDER BY 1;
+> id
+> 1969-12-31 23:59:59.123456 UTC
+> 2020-01-01 00:00:00.000001 Asia/Tokyo
+DROP MODEL precise_ids;

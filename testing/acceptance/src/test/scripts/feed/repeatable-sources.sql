@@ -28,6 +28,12 @@ CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_distinct(v
 > ERROR: A model's query cannot use approx_distinct(): its result depends on the order in which rows arrive; count(DISTINCT value) does not
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, last_value(value) OVER (ORDER BY sensor) AS value FROM readings;
 > ERROR: A model's query cannot use last_value() with this frame: its result depends on the order of tied rows; give it a ROWS frame
+CREATE VIEW rep_drawn AS SELECT n, n % 2 AS y FROM TABLE(sequence(1, random(1000) + 1000)) t(n);
+CREATE MODEL rep_bad WITH (label = 'y') AS SELECT * FROM rep_drawn;
+> ERROR: A model's query cannot call random(): training must be able to read the same rows again
+DROP VIEW rep_drawn;
+CREATE MODEL rep_bad WITH (label = 'y') AS SELECT n, n % 2 AS y FROM TABLE(sequence(1, random(1000) + 1000)) t(n);
+> ERROR: A model's query cannot call random(): training must be able to read the same rows again
 CREATE MODEL rep_bad WITH (label = 'alive') AS SELECT stored_bytes, alive FROM weft.system.nodes;
 > ERROR: A model's query cannot read weft.system.nodes, which has no snapshots; copy it into a table first, with CREATE TABLE nodes AS SELECT * FROM weft.system.nodes
 

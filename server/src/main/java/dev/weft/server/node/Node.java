@@ -68,7 +68,7 @@ final class Node implements AutoCloseable {
         extensions.add(own(new LoadExtension(store, access)));
         var memory = new NodeMemory(resources.trainingBytes());
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes(), memory));
-        var feed = new FeedExtension(cluster, store, scorers, settings.directory());
+        var feed = new FeedExtension(cluster, store, access, scorers, settings.directory());
         extensions.add(feed);
         extensions.add(new ScoreExtension(scorers));
         var training = own(new TrainingService(

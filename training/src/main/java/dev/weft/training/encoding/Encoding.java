@@ -143,6 +143,11 @@ public record Encoding(
         return target.map(PredictionTarget::width).orElse(0);
     }
 
+    /** The form in which an encoding leaves the database. The count of the stored rows includes those that a view hides. */
+    public Encoding withoutStoredRows() {
+        return new Encoding(features, target, id, rows, skippedRows, 0, holdout, exampleBytes, reports, sampleWeight, copies, exactHashes);
+    }
+
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
     public List<String> columns() {
         List<String> names =

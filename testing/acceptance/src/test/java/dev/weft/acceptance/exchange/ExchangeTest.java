@@ -294,6 +294,23 @@ final class ExchangeTest {
         assertRefused(cluster.weft("import", "imported", file), "already has a version");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (2 * matmul(features[i], w[i-1]))",
+        "p[i:1...] AS (matmul(features[i], w[i-1]) / (1 - pow(0.9, i)))",
+        "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (matmul(features[i], w[i-1] + w[i-3]))"})
+    void aVersionIsNotImportedIfVersion0WouldPredictOtherwise(String prediction) {
+        String create = """
+                CREATE OR REPLACE MODEL %s WITH (label = 'fragile') AS SELECT weight, fragile FROM things USING RECURSIVE
+                    w[0] AS (zero_blocks(feature_width, 2)), cost[i:1...] AS (mean(cross_entropy(matmul(features[i], w[i-1]), labels[i]))), %s
+                MINIMIZE cost[i] OVER w PREDICT p[i]""";
+        sql.execute(create.formatted("changing", prediction));
+        sql.execute("TRAIN MODEL changing FOR 5 ITERATIONS");
+        sql.execute(create.formatted("imported", prediction));
+        String file = export("changing", "changing.safetensors").toString();
+        assertRefused(cluster.weft("import", "imported", file), "would become version 0");
+    }
+
     @Test
     void anImportedModelKeepsItsHoldout() {
         String file = export("exported", "before-holdout.safetensors").toString();

@@ -154,6 +154,53 @@ final class RightsTest {
     }
 
     @Test
+    void anOwnerCannotListBatchesAfterARevokeByChangingHisOwnView() {
+        Sql owner = creator("lister");
+        run(admin, "CREATE TABLE staff AS " + PATIENTS, "GRANT SELECT ON staff TO lister");
+        run(
+                owner,
+                "CREATE SCHEMA desk",
+                "CREATE VIEW desk.shown AS SELECT * FROM weft.main.staff",
+                "CREATE MODEL listed WITH (label = 'y', id = 'id') AS SELECT * FROM desk.shown",
+                "TRAIN MODEL listed FOR 1 ITERATIONS");
+        String batch = "SELECT id FROM TABLE(training_batch('listed', 1))";
+        admin.run("REVOKE SELECT ON staff FROM lister");
+        for (String change : List.of(
+                "CREATE OR REPLACE VIEW desk.shown AS " + PATIENTS, "DROP VIEW desk.shown", "DROP SCHEMA desk")) {
+            owner.run(change);
+            denied(owner, batch);
+        }
+        admin.run("GRANT SELECT ON staff TO lister");
+        assertThat(owner.rows(batch)).isNotEmpty();
+        admin.run("DROP TABLE staff");
+        assertThat(owner.rows(batch)).isNotEmpty();
+    }
+
+    @Test
+    void aModelOverAViewDoesNotCountTheRowsThatItHides() throws Exception {
+        Sql owner = creator("counter");
+        run(
+                admin,
+                "CREATE TABLE census AS SELECT id, id % 7 x, id % 2 y FROM UNNEST(sequence(1, 7321)) t(id)",
+                "CREATE VIEW sample AS SELECT * FROM census WHERE id <= 50",
+                "GRANT SELECT ON sample TO counter");
+        run(
+                owner,
+                "CREATE MODEL sampled WITH (label = 'y', id = 'id') AS SELECT * FROM sample",
+                "TRAIN MODEL sampled FOR 1 ITERATIONS",
+                "SELECT id FROM TABLE(training_batch('sampled', 1))");
+        String export = "/weft/models/v1/safetensors?model=sampled";
+        String explain = "EXPLAIN (FORMAT JSON) TRAIN MODEL sampled FOR 5 ITERATIONS";
+        assertThat(owner.rows(explain)).asString().contains("expected_seconds").doesNotContain("source_rows");
+        denied(owner, "EXPLAIN TRAIN MODEL sampled FOR 1 EPOCHS");
+        assertThat(cluster.http("https", cluster.port(0), "GET", export, signedInAs("counter")).body())
+                .contains("storedRows\\\":0,");
+
+        admin.run("GRANT SELECT ON census TO counter");
+        assertThat(owner.rows(explain)).asString().contains("source_rows");
+    }
+
+    @Test
     void aRestoreLeavesEveryoneTheRightsThatTheyHad(@TempDir Path folder) throws IOException {
         user("analyst");
         run(

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 final class ModelExport {
     static final String FORMAT_KEY = "weft.format";
     static final String FORMAT = "1";
+    static final String VERSION_KEY = "weft.version";
     static final String ENCODING_KEY = "weft.encoding";
 
     private final Store store;
@@ -46,7 +47,7 @@ final class ModelExport {
 
     Body safetensors(Optional<Encoding> encoding) {
         Map<String, String> metadata = metadata();
-        encoding.ifPresent(known -> metadata.put(ENCODING_KEY, Json.write(known)));
+        encoding.ifPresent(known -> metadata.put(ENCODING_KEY, Json.write(known.withoutStoredRows())));
         List<Safetensors.Tensor> tensors = new ArrayList<>();
         List<Body> pieces = new ArrayList<>();
         long offset = 0;
@@ -99,7 +100,7 @@ final class ModelExport {
                 FORMAT,
                 "weft.model",
                 model.name(),
-                "weft.version",
+                VERSION_KEY,
                 Long.toString(version.number()),
                 "weft.fingerprint",
                 version.fingerprint()));

@@ -4,9 +4,12 @@ import static dev.weft.training.model.ModelException.invalid;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
+import dev.weft.language.Operator;
+import dev.weft.language.Step;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
@@ -30,6 +33,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Makes a safetensors file version 0 of a model that has no version yet. */
 record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.Claim memory) {
@@ -39,6 +44,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
     Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
         ModelChanges.requireUntrained(pin.snapshot(), before);
         Safetensors head = Safetensors.read(file, memory::addOnHeap);
+        requireFitForVersion0(before, head);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
@@ -55,6 +61,35 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
             });
             return version;
         }
+    }
+
+    /** An import is version 0, so it stands for a later version only if the program keeps and scores the two alike. */
+    private static void requireFitForVersion0(Model model, Safetensors head) {
+        Long version = Longs.tryParse(head.metadata().getOrDefault(ModelExport.VERSION_KEY, "0"));
+        if (version == null || version <= 0 || version == Long.MAX_VALUE) {
+            return;
+        }
+        if (!exportedNames(model, version).equals(exportedNames(model, 0)) || !scoring(model, version).equals(scoring(model, 0))) {
+            throw invalid(
+                    "This file is of version %d and would become version 0, at which the model's program has another state or predicts otherwise; use CLONE or a backup",
+                    version);
+        }
+    }
+
+    private static Set<String> exportedNames(Model model, long version) {
+        return Parameter.allOf(model, version).stream()
+                .filter(parameter -> !parameter.optimizers())
+                .map(Parameter::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** The operators that score a version, with the values that their scalars then have. */
+    private static List<Object> scoring(Model model, long version) {
+        return model.program().scoring(version, 2).map(Step::operators).orElse(List.of()).stream()
+                .map(operator -> operator instanceof Operator.Apply(var shape, var formula, var inputs, var scalars)
+                        ? List.of(shape, formula, inputs, scalars.stream().map(scalar -> scalar.at(version + 1)).toList())
+                        : (Object) operator)
+                .toList();
     }
 
     private static Optional<Encoding> encodingIn(Safetensors head) throws IOException {

@@ -9,6 +9,7 @@ import dev.weft.sql.models.input.exact.TwinFunctions;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.holdout.ClusterValidator;
@@ -27,7 +28,7 @@ public final class FeedExtension implements Extension {
     private final Validator validator;
     private final List<TableFunction<?>> functions;
 
-    public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
+    public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         validator = new ClusterValidator(node, store, scorers, database);
         functions = List.of(
@@ -36,7 +37,7 @@ public final class FeedExtension implements Extension {
                 new RepeatsFunction(store, database::runningStep),
                 new SealedSourceFunction(),
                 new TrainingBatchFunction(
-                        store, feeds, name -> database.queries().type(name)));
+                        store, access, feeds, name -> database.queries().type(name)));
     }
 
     public Feeds feeds() {

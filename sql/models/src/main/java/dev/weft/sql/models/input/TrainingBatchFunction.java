@@ -12,6 +12,8 @@ import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
@@ -46,10 +48,11 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
     public record Handle(String recipe, long iteration, Type idType) implements ConnectorTableFunctionHandle {}
 
     private final Store store;
+    private final Access access;
     private final ClusterFeeds feeds;
     private final Function<String, Type> types;
 
-    TrainingBatchFunction(Store store, ClusterFeeds feeds, Function<String, Type> types) {
+    TrainingBatchFunction(Store store, Access access, ClusterFeeds feeds, Function<String, Type> types) {
         super(
                 "training_batch",
                 Handle.class,
@@ -57,6 +60,7 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
                 GENERIC_TABLE,
                 "Lists the examples that one iteration was trained on");
         this.store = store;
+        this.access = access;
         this.feeds = feeds;
         this.types = types;
     }
@@ -79,8 +83,11 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
                     .filter(number -> number >= 1)
                     .flatMap(number -> Versions.recipe(snapshot, model, number))
                     .orElseThrow(() -> ModelException.invalid(
-                            "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten with the last version of their run",
+                            "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept",
                             model.name(), iteration));
+            Permissions.require(
+                    !access.enforced() || access.permissions(session.getUser(), StatementScope.of(transaction)).mayReadAgain(recipe.source()),
+                    "read the source of batch %d of model %s".formatted(iteration, model.name()));
             Type idType = types.apply(feeds.idColumn(recipe.source(), id).type());
             return TableFunctionAnalysis.builder()
                     .returnedType(Descriptor.descriptor(List.of("position", "id"), List.of(BIGINT, idType)))

@@ -29,6 +29,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.publish.VersionCommands;
@@ -57,6 +58,11 @@ final class DefiningStatements {
     static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
 
     private static final int NUMERIC_CLASSES_MAX = 100;
+
+    /** These leave a loss room within a float to fall by far, and to rise somewhat. */
+    private static final double FIRST_LOSS_MIN = 1e-30;
+
+    private static final double FIRST_LOSS_MAX = 1e36;
 
     private final Catalog catalog;
     private final Store store;
@@ -103,6 +109,7 @@ final class DefiningStatements {
         Feeds.Fitted fitted = feeds.fit(
                 freeze(definition, before, create.query()), definition.options().encoding());
         Encoding encoding = fitted.encoding().holdingOut(definition.options().holdout());
+        requireHeldOutLossToFit(encoding, definition);
         if (!create.options().containsKey("task")) {
             requireFewNumericClasses(encoding);
         }
@@ -138,6 +145,21 @@ final class DefiningStatements {
                 throw ModelException.invalid(
                         "Label '%s' is a number with %d different values; add task = 'regression' to predict the amount, or task = 'classification' if each value is a class",
                         report.column().name(), encoding.labelWidth());
+            }
+        }
+    }
+
+    /** The held-out loss is in the label's own units, and is kept as a float. Beyond that range every check would give 0 or infinity. */
+    private static void requireHeldOutLossToFit(Encoding encoding, ModelDefinition definition) {
+        if (definition.options().validation().isPresent()
+                && encoding.target().orElse(null) instanceof PredictionTarget.Quantity label
+                && label.scaling().isPresent()) {
+            double deviation = label.scaling().get().scale();
+            double firstLoss = definition.options().quantile() > 0 ? deviation : deviation * deviation;
+            if (firstLoss < FIRST_LOSS_MIN || firstLoss > FIRST_LOSS_MAX) {
+                throw ModelException.invalid(
+                        "Label '%s' varies too %s for a held-out loss; multiply it in the query so that it varies by about 1",
+                        label.column(), deviation < 1 ? "little" : "much");
             }
         }
     }

@@ -57,10 +57,10 @@ final class Explanations {
             return List.of(List.of(logical(model, explain.train(), context)));
         }
         TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
-        boolean seesSource = guard.seesSourceOf(model, context.scope());
+        boolean seesSource = guard.seesTablesOf(model, context.scope());
         Permissions.require(
                 seesSource || !(trainRequest.extent() instanceof TrainRequest.Epochs),
-                "explain a number of epochs without the right to read the model's source; give ITERATIONS instead");
+                "explain a number of epochs without the right to read the tables of the model's source; give ITERATIONS instead");
         List<Machine> machines = trainingService.layouts().machines(explain.analyze() ? 0 : trainRequest.nodes());
         LongFunction<SamplingForecast> sampling =
                 TrainingStatements.withSource(() -> trainingService.forecastSampling(model, snapshot, machines));

@@ -25,8 +25,8 @@ record ModelGuard(Access access) {
         return ModelRef.to(Models.get(context.scope().snapshot(), model));
     }
 
-    boolean seesSourceOf(Model model, StatementScope scope) {
-        return !access.enforced() || access.permissions(scope).seesSourceOf(model);
+    boolean seesTablesOf(Model model, StatementScope scope) {
+        return !access.enforced() || access.permissions(scope).seesTablesOf(model);
     }
 
     void check(ModelStatement statement, StatementScope scope) {

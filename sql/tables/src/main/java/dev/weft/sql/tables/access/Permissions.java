@@ -1,7 +1,10 @@
 package dev.weft.sql.tables.access;
 
+import com.google.common.collect.Maps;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.CpuBudget;
+import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QuerySettings;
@@ -13,6 +16,7 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import io.trino.spi.ErrorCode;
 import io.trino.spi.StandardErrorCode;
@@ -170,23 +174,57 @@ public final class Permissions {
         }
         Rights rights = Rights.of(snapshot, Models.key(model.name()));
         SourceQuery source = model.definition().trainingSource();
-        InternalQuery query = InternalQuery.of(
-                        source.sql(),
-                        new QuerySettings(
-                                user,
-                                source.catalog(),
-                                source.schema(),
-                                Instant.now(),
-                                source.timeZone(),
-                                source.language()))
-                .at(snapshot);
         try {
-            InternalQueries.Description read =
-                    ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
+            InternalQueries.Description read = describe(source, Instant.now(), FrozenTables.NONE);
             return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
         } catch (TrinoException e) {
             return rights.isOwnedBy(user) && SOURCE_HAS_CHANGED.contains(e.getErrorCode());
         }
+    }
+
+    /** Whether the user may also read all that lies under the source's views. A forecast of its size rests on that. */
+    public boolean seesTablesOf(Model model) {
+        return administrator
+                || (seesSourceOf(model)
+                        && closedAmong(describe(model.definition().trainingSource(), Instant.now(), FrozenTables.NONE).frozen())
+                                .isEmpty());
+    }
+
+    /**
+     * Whether the user may still run a query that was frozen earlier. Its names can mean something else by now, as when one of its
+     * views has been dropped, so it is analysed as it was. Only what is closed to the user is left unfrozen, and so is asked for.
+     */
+    public boolean mayReadAgain(FrozenQuery source) {
+        FrozenTables frozen = Json.read(source.snapshot(), FrozenTables.class);
+        Set<String> closed = closedAmong(frozen);
+        if (closed.isEmpty()) {
+            return true;
+        }
+        Map<String, String> others = Maps.filterKeys(frozen.records(), key -> !closed.contains(key));
+        try {
+            describe(
+                    source.query(),
+                    Instant.ofEpochMilli(source.timeMillis()),
+                    new FrozenTables(others, frozen.versions(), frozen.rows(), frozen.roots()));
+            return true;
+        } catch (TrinoException _) {
+            return false;
+        }
+    }
+
+    /** The keys of those tables and views that exist now, and that the user may not read. */
+    private Set<String> closedAmong(FrozenTables tables) {
+        return tables.records().keySet().stream()
+                .filter(key -> Tables.isRelationKey(key) && snapshot.get(key).isPresent())
+                .filter(key -> !may(Privilege.SELECT, new Securable.Table(Tables.nameOf(key))))
+                .collect(Collectors.toSet());
+    }
+
+    /** Analyses a model's query with this user's rights. */
+    private InternalQueries.Description describe(SourceQuery source, Instant time, FrozenTables frozen) {
+        var settings = new QuerySettings(user, source.catalog(), source.schema(), time, source.timeZone(), source.language());
+        InternalQuery query = InternalQuery.of(source.sql(), settings).at(snapshot).reading(frozen);
+        return ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
     }
 
     /** Another user's text gets only so much time, or one model could hang everybody's list of models. */

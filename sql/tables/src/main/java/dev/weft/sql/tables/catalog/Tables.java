@@ -48,6 +48,12 @@ public final class Tables {
         return key.startsWith(RELATIONS);
     }
 
+    /** The name of the table or view that a key stands for. */
+    public static SchemaTableName nameOf(String relationKey) {
+        String[] names = relationKey.substring(RELATIONS.length()).split("/");
+        return new SchemaTableName(unescape(names[0]), unescape(names[1]));
+    }
+
     public static String prefix(String schema) {
         return RELATIONS + escape(schema) + "/";
     }
@@ -111,9 +117,10 @@ public final class Tables {
     }
 
     static String lastName(Entry entry) {
-        return entry.key()
-                .substring(entry.key().lastIndexOf('/') + 1)
-                .replace("%2F", "/")
-                .replace("%25", "%");
+        return unescape(entry.key().substring(entry.key().lastIndexOf('/') + 1));
+    }
+
+    private static String unescape(String name) {
+        return name.replace("%2F", "/").replace("%25", "%");
     }
 }

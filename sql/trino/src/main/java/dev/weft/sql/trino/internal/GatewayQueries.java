@@ -55,6 +55,12 @@ import io.trino.spi.security.SelectedRole;
 import io.trino.spi.session.ResourceEstimates;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
+import io.trino.spi.StandardErrorCode;
+import io.trino.sql.analyzer.QueryType;
+import io.trino.sql.analyzer.ExpressionAnalyzer;
+import io.trino.sql.analyzer.Scope;
+import io.trino.sql.analyzer.CorrelationSupport;
+import io.trino.sql.tree.Expression;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.AnalyzerFactory;
@@ -105,13 +111,29 @@ public final class GatewayQueries implements InternalQueries {
                     .orElseThrow();
             ConnectorScope scope = (ConnectorScope) trino.getInstance(TransactionManager.class)
                     .getConnectorTransaction(session.getRequiredTransactionId(), catalog);
-            return QueryDescriber.of(analysis, scope.frozen());
+            return QueryDescriber.of(analysis, constant -> analyzeConstant(session, constant), scope.frozen());
         });
     }
 
     @Override
     public Description describe(InternalQuery query, CpuBudget budget) {
         return CpuLimit.within(budget, () -> describe(query));
+    }
+
+    private Analysis analyzeConstant(Session session, Expression constant) {
+        var analysis = new Analysis(null, Map.of(), QueryType.OTHERS);
+        ExpressionAnalyzer.analyzeExpressionWithoutSubqueries(
+                session,
+                trino.getInstance(PlannerContext.class),
+                trino.getInstance(AccessControl.class),
+                Scope.create(),
+                analysis,
+                constant,
+                StandardErrorCode.EXPRESSION_NOT_CONSTANT,
+                "An argument cannot have a subquery",
+                WarningCollector.NOOP,
+                CorrelationSupport.DISALLOWED);
+        return analysis;
     }
 
     private Analysis analyze(Session session, Query query) {

@@ -112,19 +112,46 @@ public enum ScalarForm {
             case UNIQUE ->
                 UuidType.trinoUuidToJavaUuid(UUID.getSlice(block, position)).toString();
             case DAY -> LocalDate.ofEpochDay(DATE.getLong(block, position)).toString();
-            case TIME, TIMESTAMP, INSTANT, OTHER -> {
-                if (type.getJavaType() != long.class) {
-                    throw new EncodingException("Values of type %s cannot be listed".formatted(type.getDisplayName()));
-                }
-                yield Long.toString(type.getLong(block, position));
-            }
+            case TIME, TIMESTAMP, INSTANT, OTHER ->
+                type.getJavaType() == long.class
+                        ? Long.toString(type.getLong(block, position))
+                        : preciseText(type, block, position);
         };
+    }
+
+    private static String preciseText(Type type, Block block, int position) {
+        return switch (type) {
+            case TimestampType _ -> {
+                var time = (LongTimestamp) type.getObject(block, position);
+                yield time.getEpochMicros() + ":" + time.getPicosOfMicro();
+            }
+            case TimestampWithTimeZoneType _ -> {
+                var time = (LongTimestampWithTimeZone) type.getObject(block, position);
+                yield time.getEpochMillis() + ":" + time.getPicosOfMilli() + ":" + time.getTimeZoneKey();
+            }
+            default -> throw new EncodingException("Values of type %s cannot be listed".formatted(type.getDisplayName()));
+        };
+    }
+
+    private Object preciseValue(String text) {
+        String[] parts = text.split(":");
+        long ticks = Long.parseLong(parts[0]);
+        int picos = Integer.parseInt(parts[1]);
+        return this == TIMESTAMP
+                ? new LongTimestamp(ticks, picos)
+                : LongTimestampWithTimeZone.fromEpochMillisAndFraction(ticks, picos, Short.parseShort(parts[2]));
     }
 
     /** Writes the value that {@link #text} turned into this text. */
     public void write(Type type, String text, BlockBuilder out) {
         switch (this) {
-            case INTEGRAL, TIME, TIMESTAMP, INSTANT, OTHER -> type.writeLong(out, Long.parseLong(text));
+            case INTEGRAL, TIME, TIMESTAMP, INSTANT, OTHER -> {
+                if (type.getJavaType() == long.class) {
+                    type.writeLong(out, Long.parseLong(text));
+                } else {
+                    type.writeObject(out, preciseValue(text));
+                }
+            }
             case SINGLE -> REAL.writeFloat(out, Float.parseFloat(text));
             case FLOATING -> DOUBLE.writeDouble(out, Double.parseDouble(text));
             case DECIMAL -> writeDecimal((DecimalType) type, new BigDecimal(text), out);
