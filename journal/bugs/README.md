@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 483, 458 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 489, 464 are fixed and 25 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -222,6 +222,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
 | WRONG | [An older query whose equalities the optimizer made into a list with a NULL was taken for plain](equalities-with-a-null-passed-for-plain.md) |  | fixed |
 | WRONG | [A prediction that took the gradient of a mean depended on how many rows were scored with it](gradient-of-a-mean-depended-on-other-rows.md) |  | fixed |
+| WRONG | [The held-out loss of very small or large labels was 0 or infinite](held-out-loss-left-the-range-of-a-float.md) |  | fixed |
 | WRONG | [A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | fixed |
 | WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
 | WRONG | [`feature_importance` sampled different values instead of rows](importance-sampled-values-instead-of-rows.md) | F5 | fixed |
@@ -236,6 +237,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A source with a NEAREST join gave other weights on every run](nearest-join-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
 | WRONG | [A holdout took all copies of one row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
+| WRONG | [A source could call random() in the argument of a table function](random-in-a-table-functions-argument.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
@@ -250,6 +252,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A client in another zone got other scores without a word if `TRY_CAST`, `JSON_VALUE` or an aggregate's lambda read the zone](zone-was-read-unseen-inside-calls.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
+| PROMISE | [training_batch failed for an id that is a precise timestamp](batches-of-precise-timestamps-could-not-be-listed.md) |  | fixed |
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
 | PROMISE | [A clone of a version that was out of reach did not say that it can be retried](clone-of-a-version-out-of-reach-gave-no-advice.md) |  | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
@@ -338,6 +341,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
+| WRONG | [The import of a program that changes with the iteration predicted otherwise](import-of-a-changing-program-predicted-otherwise.md) |  | fixed |
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
@@ -402,6 +406,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A symbolic link in a shared folder let a catalog read and delete a node's own files](links-led-out-of-a-catalog.md) | E17 | fixed |
 | HOLE | [A password or a key in a malformed `run_command`, or in its parameter, was kept in the list of queries](malformed-command-in-a-call-kept-its-secret.md) |  | fixed |
 | HOLE | [A password or a key in a malformed, nested or pieced statement was kept in the list of queries](malformed-statement-recorded-its-secret.md) | J5 | fixed |
+| HOLE | [A model over a view told how many rows the view hides](model-counted-the-hidden-rows-of-a-view.md) |  | fixed |
 | HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's model, and read with the administrator's rights](model-lent-its-rights-to-anothers-view.md) |  | fixed |
 | HOLE | [A new user inherited the jobs and the views' rights of a dropped user of the same name](new-user-inherited-from-a-dropped-one.md) |  | fixed |
 | HOLE | [A new user could kill the statements of a dropped user of the same name](new-user-killed-a-dropped-ones-statement.md) |  | fixed |
@@ -409,6 +414,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A clone from an earlier release showed hidden inputs once its original was dropped](old-clone-outlived-the-date-of-its-inputs.md) |  | fixed |
 | HOLE | [Renaming a schema to a name with a capital let another user take all its tables](renamed-schema-could-be-taken-over.md) | G1 | fixed |
 | HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
+| HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [A link that was swapped in while a node made a folder could get an empty folder made outside the catalog](swapped-link-gets-an-empty-folder.md) |  | fixed |
 | HOLE | [An open transaction kept rights that had been revoked](transaction-kept-revoked-rights.md) |  | fixed |
 | HOLE | [Whoever sent the id of another user's transaction had that user's rights in Weft's own listings](transaction-lent-its-users-rights.md) |  | fixed |

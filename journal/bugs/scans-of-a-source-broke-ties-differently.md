@@ -11,6 +11,6 @@
 
 **Cause.** `BreakTies` sorts by the columns that are left after pruning, in the order of their symbols' names. Both depended on the query around the source. The results of our table functions took the source's names first, so that `price` became `price_3` and came after `price2`. The query for the commonest values used two columns, and the others were pruned. And the symbols that the optimizer makes, as for a field of a row, had higher numbers under a longer query.
 
-**Fix.** The functions' results have names of their own. A query that is built around a source reads it through `sealed_source`, which asks for every column and which `UnsealSources` removes once the ties are broken. `NumberLaterSymbolsApart` gives the optimizer's symbols numbers of one length. The script fails without the last of these alone, too. We did not sort by position, which would have changed the rows of most existing sources with ties.
+**Fix.** The functions' results have names of their own. A query that is built around a source reads it through `sealed_source`, which asks for every column and which `UnsealSources` removes once the ties are broken. `NumberLaterSymbolsApart` gives the optimizer's symbols numbers of one length. The script fails without the last of these alone, too. The fix at first sealed all of the query's present columns, and a second tester found that one which a table had gained since then broke ties in some scans only, or stopped training if it was a map. Now only the model's columns are sealed. We did not sort by position, which would have changed the rows of most existing sources with ties.
 
 **Cost.** A source whose ties are broken by a field of a row, or whose tables have a column named `node` or `row_count`, may now pick another of the tied rows. Of 30 random sources with ties and such columns, and no holdout, 28 kept their bits. One more private field of Trino's is used.

@@ -26,6 +26,31 @@ SELECT max(version) BETWEEN 85 AND 95 AS whole FROM tied_names.versions;
 > true
 DROP MODEL tied_names;
 
+-- A column that the table gains later is not read, and breaks no tie. So it may be of a type without an order.
+CREATE MODEL tied_star WITH (label = 'y', holdout = 0.1, batch_size = 10) AS
+SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY customer ORDER BY day) n FROM tied_hashes) WHERE n = 1;
+ALTER TABLE tied_hashes ADD COLUMN extra map(varchar, varchar);
+-- quiet
+TRAIN MODEL tied_star FOR 1 EPOCHS;
+SELECT max(version) BETWEEN 85 AND 95 AS whole FROM tied_star.versions;
+> whole
+> true
+DROP MODEL tied_star;
+
+-- So it is with a source that is large enough to be considered for slices.
+CREATE TABLE tied_many AS SELECT n % 1000 AS customer, 1 AS day, n / 1000 AS price, n % 2 AS y FROM TABLE(sequence(0, 1999999)) t(n);
+> changed: 2000000
+CREATE MODEL tied_star WITH (label = 'y', holdout = 0.1, batch_size = 10) AS
+SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY customer ORDER BY day) n FROM tied_many) WHERE n = 1;
+ALTER TABLE tied_many ADD COLUMN extra map(varchar, varchar);
+-- quiet
+TRAIN MODEL tied_star FOR 1 EPOCHS;
+SELECT max(version) BETWEEN 85 AND 95 AS whole FROM tied_star.versions;
+> whole
+> true
+DROP MODEL tied_star;
+DROP TABLE tied_many;
+
 -- The commonest of very many values are counted by a query that uses only their column. The least amount goes with the products in z.
 CREATE TABLE tied_products AS
 SELECT c AS customer, 1 AS day, k AS amount, IF(k = 0, 'z', 'a') || CAST(IF(c <= 9000, c, 0) AS varchar) AS product, c % 2 AS y

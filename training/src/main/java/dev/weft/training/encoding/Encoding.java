@@ -145,7 +145,19 @@ public record Encoding(
 
     /** The form in which an encoding leaves the database. The count of the stored rows includes those that a view hides. */
     public Encoding withoutStoredRows() {
-        return new Encoding(features, target, id, rows, skippedRows, 0, holdout, exampleBytes, reports, sampleWeight, copies, exactHashes);
+        return new Encoding(
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                0,
+                holdout,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                copies,
+                exactHashes);
     }
 
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */

@@ -295,10 +295,12 @@ final class ExchangeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (2 * matmul(features[i], w[i-1]))",
-        "p[i:1...] AS (matmul(features[i], w[i-1]) / (1 - pow(0.9, i)))",
-        "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (matmul(features[i], w[i-1] + w[i-3]))"})
+    @ValueSource(
+            strings = {
+                "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (2 * matmul(features[i], w[i-1]))",
+                "p[i:1...] AS (matmul(features[i], w[i-1]) / (1 - pow(0.9, i)))",
+                "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (matmul(features[i], w[i-1] + w[i-3]))"
+            })
     void aVersionIsNotImportedIfVersion0WouldPredictOtherwise(String prediction) {
         String create = """
                 CREATE OR REPLACE MODEL %s WITH (label = 'fragile') AS SELECT weight, fragile FROM things USING RECURSIVE

@@ -193,7 +193,8 @@ final class RightsTest {
         String explain = "EXPLAIN (FORMAT JSON) TRAIN MODEL sampled FOR 5 ITERATIONS";
         assertThat(owner.rows(explain)).asString().contains("expected_seconds").doesNotContain("source_rows");
         denied(owner, "EXPLAIN TRAIN MODEL sampled FOR 1 EPOCHS");
-        assertThat(cluster.http("https", cluster.port(0), "GET", export, signedInAs("counter")).body())
+        assertThat(cluster.http("https", cluster.port(0), "GET", export, signedInAs("counter"))
+                        .body())
                 .contains("storedRows\\\":0,");
 
         admin.run("GRANT SELECT ON census TO counter");

@@ -69,7 +69,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         if (version == null || version <= 0 || version == Long.MAX_VALUE) {
             return;
         }
-        if (!exportedNames(model, version).equals(exportedNames(model, 0)) || !scoring(model, version).equals(scoring(model, 0))) {
+        if (!exportedNames(model, version).equals(exportedNames(model, 0))
+                || !scoring(model, version).equals(scoring(model, 0))) {
             throw invalid(
                     "This file is of version %d and would become version 0, at which the model's program has another state or predicts otherwise; use CLONE or a backup",
                     version);
@@ -87,7 +88,13 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
     private static List<Object> scoring(Model model, long version) {
         return model.program().scoring(version, 2).map(Step::operators).orElse(List.of()).stream()
                 .map(operator -> operator instanceof Operator.Apply(var shape, var formula, var inputs, var scalars)
-                        ? List.of(shape, formula, inputs, scalars.stream().map(scalar -> scalar.at(version + 1)).toList())
+                        ? List.of(
+                                shape,
+                                formula,
+                                inputs,
+                                scalars.stream()
+                                        .map(scalar -> scalar.at(version + 1))
+                                        .toList())
                         : (Object) operator)
                 .toList();
     }

@@ -26,7 +26,6 @@ import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a model's query for training, always at its frozen tables and its recorded time. */
@@ -162,11 +162,8 @@ final class SourceDatabase implements SourceEngine {
         }
         Map<String, Long> rowsByNode = new HashMap<>();
         RepeatedHashes repeated = repeatedHashes(source, scan);
-        boolean numbers = !repeated.all().isEmpty();
         var singleRows = new ScanStep(scan, repeated.all(), false);
-        for (String slice : numbers
-                ? slicesWithWholeCopies(source, scan)
-                : slices(source, source.query().sql())) {
+        for (String slice : slices(source, scan)) {
             handOver(source, singleRows, slice, rowsByNode);
             for (Buckets part : repeated.parts(queries().heldBytesMax())) {
                 var step = new ScanStep(scan, part, true);
@@ -202,7 +199,7 @@ final class SourceDatabase implements SourceEngine {
             return known;
         }
         var step = new ScanStep(scan, Buckets.NONE, false);
-        List<String> slices = slicesWithWholeCopies(source, scan);
+        List<String> slices = slices(source, scan);
         for (String slice : slices) {
             repeated.search(
                     step.call(HashesFunction.NAME, slice),
@@ -214,34 +211,41 @@ final class SourceDatabase implements SourceEngine {
         return repeated;
     }
 
-    /** Only the columns that make rows copies are there to slice by, so all copies of a row are in one slice. */
-    private List<String> slicesWithWholeCopies(FrozenQuery source, SourceScan scan) {
-        return slices(
-                source,
-                "SELECT %s FROM (\n%s\n)"
-                        .formatted(
-                                quoted(scan.task().columns()),
-                                withColumnsNamed(source, source.query().sql())));
-    }
-
     private boolean isLarge(FrozenQuery source) {
         return (double) storedRows(source) * WIDE_ROW_BYTES > queries().heldBytesMax();
     }
 
-    /** The same rows, in a form in which a query around them can name any column, also one that was given no name, and changes no tie. */
-    private String withColumnsNamed(FrozenQuery source, String rows) {
-        List<String> names = translated(() -> queries().describe(statement(source, rows))).columns().stream()
-                .map(ColumnMetadata::getName)
+    /**
+     * The columns that a scan reads, in a form in which a query around them can name each, and changes no tie. A column that a table
+     * has gained since the model was created is left out, so it breaks no tie, and all copies of a row are in one slice.
+     */
+    private String sealed(FrozenQuery source, SourceScan scan) {
+        List<SourceColumn> all = columns(source);
+        List<Integer> read = scan.task().columns().stream()
+                .map(name -> SourceColumn.positionOf(name, all))
+                .sorted()
                 .toList();
-        return SealedSourceFunction.around(rows, names);
+        String rows = read.size() == all.size()
+                ? source.query().sql()
+                : "SELECT %s FROM (\n%s\n) AS source(%s)"
+                        .formatted(
+                                byPosition(read.stream()),
+                                source.query().sql(),
+                                byPosition(IntStream.range(0, all.size()).boxed()));
+        return SealedSourceFunction.around(
+                rows, read.stream().map(position -> all.get(position).name()).toList());
     }
 
-    private List<String> slices(FrozenQuery source, String rows) {
+    private static String byPosition(Stream<Integer> positions) {
+        return quoted(positions.map(position -> "c" + position).toList());
+    }
+
+    private List<String> slices(FrozenQuery source, SourceScan scan) {
         if (!isLarge(source)) {
-            return List.of(rows);
+            return List.of(source.query().sql());
         }
         var slicer = new SourceSlicer(
-                withColumnsNamed(source, rows),
+                sealed(source, scan),
                 sql -> queries().estimate(statement(source, sql)),
                 queries().heldBytesMax());
         List<String> slices = translated(slicer::queries);

@@ -86,7 +86,9 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
                             "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept",
                             model.name(), iteration));
             Permissions.require(
-                    !access.enforced() || access.permissions(session.getUser(), StatementScope.of(transaction)).mayReadAgain(recipe.source()),
+                    !access.enforced()
+                            || access.permissions(session.getUser(), StatementScope.of(transaction))
+                                    .mayReadAgain(recipe.source()),
                     "read the source of batch %d of model %s".formatted(iteration, model.name()));
             Type idType = types.apply(feeds.idColumn(recipe.source(), id).type());
             return TableFunctionAnalysis.builder()

@@ -186,7 +186,8 @@ public final class Permissions {
     public boolean seesTablesOf(Model model) {
         return administrator
                 || (seesSourceOf(model)
-                        && closedAmong(describe(model.definition().trainingSource(), Instant.now(), FrozenTables.NONE).frozen())
+                        && closedAmong(describe(model.definition().trainingSource(), Instant.now(), FrozenTables.NONE)
+                                        .frozen())
                                 .isEmpty());
     }
 
@@ -222,8 +223,10 @@ public final class Permissions {
 
     /** Analyses a model's query with this user's rights. */
     private InternalQueries.Description describe(SourceQuery source, Instant time, FrozenTables frozen) {
-        var settings = new QuerySettings(user, source.catalog(), source.schema(), time, source.timeZone(), source.language());
-        InternalQuery query = InternalQuery.of(source.sql(), settings).at(snapshot).reading(frozen);
+        var settings =
+                new QuerySettings(user, source.catalog(), source.schema(), time, source.timeZone(), source.language());
+        InternalQuery query =
+                InternalQuery.of(source.sql(), settings).at(snapshot).reading(frozen);
         return ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
     }
 

@@ -51,7 +51,8 @@ final class QueryDescriber {
     }
 
     private static Stream<FunctionUse> functions(Analysis analysis) {
-        return analysis.getTypes().keySet().stream().flatMap(expression -> function(analysis, expression.getNode()).stream());
+        return analysis.getTypes().keySet().stream()
+                .flatMap(expression -> function(analysis, expression.getNode()).stream());
     }
 
     private static Optional<FunctionUse> function(Analysis analysis, Expression expression) {

@@ -129,7 +129,8 @@ public enum ScalarForm {
                 var time = (LongTimestampWithTimeZone) type.getObject(block, position);
                 yield time.getEpochMillis() + ":" + time.getPicosOfMilli() + ":" + time.getTimeZoneKey();
             }
-            default -> throw new EncodingException("Values of type %s cannot be listed".formatted(type.getDisplayName()));
+            default ->
+                throw new EncodingException("Values of type %s cannot be listed".formatted(type.getDisplayName()));
         };
     }
 
