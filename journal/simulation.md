@@ -229,3 +229,6 @@ Each seed was new and ran once, in batches. Training's seeds ran in both of its 
 
 **That failure was the system's:** [a pause of the leader made a stopped job end unpublished](bugs/paused-leader-withheld-a-stopped-job.md). It is fixed in 27b79fe1, and the seed passes with that fix. The simulation is unchanged.
 Training's schedules had about 83,000 faults and 802,000 committed versions. The store's had 249,415 faults, 509,034 committed writes and 3,990,699 verified reads.
+
+After the last changes to the store, 10,000 more of its schedules ran on c4f6eefd, from seed 9300000, with 255,455 faults, 475,765 committed writes and 3,687,095 verified reads.
+**One failed,** seed 9306685: [both copies that a drain had just checked went bad](bugs/drain-trusts-copies-that-went-bad-after-their-check.md). No check can rule that out, so it is an open bug, and that seed still fails.

@@ -295,4 +295,12 @@ An earlier attempt gave no figures: it ran both in one command, and all six runs
 **Training is 12 to 15% slower.** Where a ratio is bold, the ranges do not overlap. Most of the loss is in the arithmetic. [Safepoints in counted loops](bugs/one-function-froze-the-node.md) cost up to 4% when
 the products were timed alone; whether they also explain the rest was not traced.
 
+After the last fixes, `desk` ran again in the same way, on another such machine. Its first run on c4f6eefd was much the slowest. The analysts' benchmark was not repeated.
+
+| Median (range) | ad0d0f4c | c4f6eefd | Ratio |
+|---|--:|--:|--:|
+| Samples a second over the whole statement | 1,749 (1,608 to 1,895) | 1,607 (1,393 to 1,660) | 0.92 |
+| Steady | 2,028 (1,850 to 2,054) | 1,808 (1,553 to 1,808) | **0.89** |
+| Seconds of arithmetic in an iteration | 1.61 (1.60 to 1.72) | 1.72 (1.68 to 1.90) | 1.07 |
+
 The lookups' ranges overlap. But beside training, all three new runs missed the target of 1 s for the p99, where one old run did. No answer was wrong. In one run of ad0d0f4c, eight appends failed and were told to retry.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 489, 464 are fixed and 25 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 490, 464 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -174,6 +174,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
+| LOSS | [A drain gives up the last sound copy if all the others go bad after they were checked](drain-trusts-copies-that-went-bad-after-their-check.md) |  | **open** |
 | LOSS | [Files were collected that a gateway in the midst of a catch-up would have gone back to](files-were-collected-before-a-catch-up-was-whole.md) |  | fixed |
 | LOSS | [After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | fixed |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |

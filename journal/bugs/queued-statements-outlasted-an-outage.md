@@ -12,6 +12,6 @@
 **Cause.** Each statement that had a slot waited 5 s or more for the catalog, and the others waited for the slots. `Outages` cuts such waits short only from the moment that a statement begins, and only those of one connector.
 
 **Fix.** `Admission` fails a statement that still has no slot after 15 s in which the gateway has known no leader. The same 80 listings, and 80 commands, then all ended within 22 s.
-A first attempt told `Outages` how long each statement had queued, and changed nothing that we could measure, since statements wait for the catalog in other places too. The test was not run without the fix, but the tester's script was.
+A first attempt told `Outages` how long each statement had queued, and changed nothing that we could measure; statements wait for the catalog in other places too. The test was not run without the fix, but the tester's script was.
 
 **Cost.** A statement that needs no catalog fails too, if it has to wait that long for a slot during an outage.

@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -305,6 +306,34 @@ final class StoreNodeTest {
         assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
         assertThat(copy(0, file)).hasBinaryContent(sound);
         assertThat(copy(1, file)).hasBinaryContent(sound);
+    }
+
+    /** The first round begins the move, and in the second those who stay read their copies. */
+    @Test
+    @KnownBug(value = "drain-trusts-copies-that-went-bad-after-their-check", failsWith = "a sound copy")
+    void soDoesItIfTheOthersRotAfterTheyWereRead() throws IOException {
+        start(3);
+        runMaintenance();
+        FileRef file = commit("t", CopyPlacement.table());
+        byte[] sound = Files.readAllBytes(copy(0, file));
+        setState(Member.State.DRAINING, id(2));
+        runRounds(2);
+        assertThat(CopyGroup.in(cluster.catalog().snapshot(), file.group())
+                        .orElseThrow()
+                        .nodes())
+                .contains(id(2));
+
+        flipBit(0, file, 3_000_000);
+        flipBit(1, file, 3_000_000);
+        runMaintenance();
+
+        List<byte[]> copies = new ArrayList<>();
+        for (int node : copiesOf(file)) {
+            copies.add(Files.readAllBytes(copy(node, file)));
+        }
+        assertThat(copies.stream().anyMatch(copy -> Arrays.equals(copy, sound)))
+                .as("a sound copy")
+                .isTrue();
     }
 
     @Test
@@ -1383,7 +1412,11 @@ final class StoreNodeTest {
 
     /** As many rounds as the longest chain of consequences takes. */
     private void runMaintenance() {
-        for (int round = 0; round < 6; round++) {
+        runRounds(6);
+    }
+
+    private void runRounds(int rounds) {
+        for (int round = 0; round < rounds; round++) {
             nodes.forEach(node ->
                     node.store().periodicTasks().forEach(task -> task.step().run()));
         }

@@ -69,6 +69,9 @@ final class DrainedGatewayTest {
                     .hasMessageContaining("This gateway has been drained");
         }
         assertThat(member.column("SHOW SCHEMAS")).doesNotContain("unseen");
+        assertThat(send(atTheDrained("/v1/statement/").POST(HttpRequest.BodyPublishers.ofString("SELECT 1")))
+                        .statusCode())
+                .isEqualTo(410);
         assertThat(send(atTheDrained("/weft/backup/v2")).statusCode()).isEqualTo(410);
         assertThat(send(atTheDrained("/health")).statusCode()).isEqualTo(200);
     }

@@ -27,7 +27,8 @@ public final class DrainedGate implements ContainerRequestFilter {
     @Override
     public void filter(ContainerRequestContext request) {
         String path = request.getUriInfo().getPath();
-        if ((path.equals("v1/statement") || path.startsWith("weft/")) && membership.isDrainedGateway()) {
+        boolean isNewStatement = request.getMethod().equals("POST") && path.startsWith("v1/statement");
+        if ((isNewStatement || path.startsWith("weft/")) && membership.isDrainedGateway()) {
             // On 503, Trino's clients would ask this gateway again for minutes.
             request.abortWith(Response.status(Response.Status.GONE)
                     .type(MediaType.TEXT_PLAIN)
