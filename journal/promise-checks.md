@@ -246,3 +246,31 @@ All 162 reproductions ran once on the code of 9cd47028, 13 at a time; only mends
 F6 was reported broken too, by our mistake: it reads a guide, and had been started outside the project's folder. Started inside, it held.
 
 The suite failed in two places on 6f87bc74, on 24 busy cores. One was [the store's simulation](testing.md#changes-to-fault-tests), and the other [a fault of the system](bugs/gateway-with-a-bad-disk-was-given-rows-to-write.md).
+
+## Five testers, on 8d073bea
+
+Five more testers who had written none of the code each had under an hour with the unchanged programs, every node its own process. **They found 28 new bugs.** All are fixed but [one](bugs/batches-after-a-runs-last-kept-version-are-forgotten.md).
+
+| The tester's part | New bugs | What held |
+|---|---|---|
+| The core | 5, of which the worst was [a source whose scans broke ties differently](bugs/scans-of-a-source-broke-ties-differently.md) | 640 writes, 26 models and 113 scheduled jobs through 5 kills, 3 wiped disks and 24 pauses. 2,386 distributed queries against SQLite, and 2,719 repeatable ones in other orders and plans |
+| Models' files and rights, and faults of disks | 6, of which two were holes around views | 1,252 writes, 34 rounds of training, tagging and cloning, and 195 scheduled jobs, through 60 cuts or bursts of resets, 1,890 damaged files and 19 full disks. 22 random networks in ONNX. Imports and exports under kills |
+| Clients and connectors | 7, of which three lost data [through a catalog service](bugs/replacement-through-a-service-undid-a-write.md) | Over 800 faults of single requests to S3 and to a REST service made of Iceberg's own handlers. 160 writes and drops under 9 kills and pauses. Failover of backups, exports, drains and loads. Glue and a Hive metastore were not tried |
+| The operator's tools | 6, in drains, the replacement of gateways, and messages | Five gateways through five kinds of replacement and recovery under load. A change of the secret, an upgrade after a recovery, and a restore into five gateways |
+| The promises | 4: [a time limit](bugs/queued-statements-outlasted-an-outage.md), and three errors that gave the wrong advice | The runs below |
+
+| Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
+|---|--:|---|--:|---|---|
+| The outside checker, 420 s | 992101 | 22, of 15 kinds | 10,124 | **[A clone gave no advice](bugs/clone-of-a-version-out-of-reach-gave-no-advice.md)**, and the other 27 held | 9.2 s, 3.6 s |
+| `weft faults --nodes 5 --seconds 270 --chores --releases --backups --joins --storms 0.3`, with kinds of recovery and of disks | 992505 | 7 | 5,344 | All 22 kept | 7.9 s; 42.7 s with several faults at once |
+| The extended checker, guarded, 4 nodes, 240 s | 992606 | 10, of 9 kinds | 5,136 | **[A new password was called wrong](bugs/new-password-was-called-wrong.md)**, and 40 other promises held | 36 s |
+| A script aimed at single promises | 992707 | Pauses, kills, deleted copies, mislaid disks, a foreign folder, a drain | 890 | **P40, P93 and P102 broken**, by bugs that were known and open. The one behind P40 has been fixed since | 34 s |
+| The same, with a slowed node and two wiped disks | 992909 | 2 | 302 | P76, P85, P86 and P88 held | 21 s |
+
+P10 to P12, P98 and P115 were not checked, and six promises only in part. These things were seen, were not traced, and have no test:
+
+- Three writes that were made had no final line in the audit log when the run ended. Two had lost their clients, and the gateway of the third was killed just after it.
+- An `INSERT` into an Iceberg table whose decimals were partitioned by a very wide truncation ended twice with an internal error and an unknown outcome.
+- A drained gateway once refused connections after it woke.
+- A source of wide rows with `UNION ALL` and `GROUP BY` once failed for memory, though `CREATE TABLE AS` could run it.
+- `evaluate` with `PARTITION BY` gives one row for no input, `feature_importance` gives NaN if all weights are 0, and `CREATE MODEL` does not find a column named `İ`.

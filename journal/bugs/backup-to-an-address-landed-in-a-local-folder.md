@@ -14,3 +14,5 @@
 **Fix.** Every file or folder on the command line is read by `LocalPaths`, which refuses one that begins like an address. At first that missed `me@nas:/b` and `10.0.0.1:/b`, which a tester found; those two cases of the test failed until it was widened. The other cases were run only with the fix.
 
 **Cost.** A relative path whose first folder ends in a colon needs `./` in front.
+
+**Second look.** Addresses were refused by `backup`, `load`, `import`, `sql --file` and `node --dir`, and a path with `./` in front was still taken. Backups to `me@nas:/b` and `10.0.0.1:/b` were still confirmed, and lay in a local folder. Those are now refused too.

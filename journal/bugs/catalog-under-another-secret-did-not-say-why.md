@@ -14,3 +14,5 @@
 **Fix.** An `UnopenedCatalog` stands in for it, and tells a statement to give the credentials again. For any other failure it points to the log, because such a message may name the catalog's location and the user's rights have not yet been checked. The code is `CATALOG_NOT_AVAILABLE`. The tester's case showed the bug on the old code; the new test was run only with the fix.
 
 **Cost.** None.
+
+**Second look.** After a change of the secret, 47 statements and listings were run on the old and the new code. Those that use the catalog gave the advice, none reached the system tables of its stand-in, and listings, other catalogs and `DROP CATALOG` worked as before.

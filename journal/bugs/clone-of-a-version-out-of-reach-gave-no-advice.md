@@ -14,3 +14,5 @@
 **Fix.** Its message ends with the advice too.
 
 **Cost.** None.
+
+**Second look.** By reading, only the message changed. A job whose version's two holders were frozen showed the new advice, and went on when they woke; `CLONE` itself was not run.

@@ -16,3 +16,5 @@ A folder of Parquet did the same, and `system.metadata.table_comments` showed no
 
 **Cost.** One table that cannot be read now fails every listing of columns or comments that includes it, for all who may see it. That takes in a tool that lists all catalogs' columns through JDBC, and the shell's completion of names in that catalog.
 The error names the table, and a listing that leaves it out by schema or name still works. A listing can also fail once while such a table is being dropped. Each of these listings asks for the tables' names a second time.
+
+**Second look.** About 2,500 listings succeeded while tables were made, replaced and dropped in Weft and in both kinds of folder, and users saw only what they may. One sound view in Spark's dialect failed every listing of columns that included it, which it had not done before the fix. So does a table that the service lists but forbids. Both [are fixed](view-of-spark-failed-every-listing.md).

@@ -14,3 +14,5 @@
 **Fix.** Where Iceberg is left in doubt by an equality or a list, `TruncationMends` asks it about the range from each value to itself, which it does judge by the partition. So Iceberg still refuses to delete a file that it cannot show to match. By reading, this also holds for other formats whose bounds were not recorded.
 
 **Cost.** A deletion of whole files by a list may try each of its values on each partition that it takes. That was not timed.
+
+**Second look.** Over 1,000 random deletions, mostly from Avro and by equality, list or `IS NULL`, were checked against the rows that matched, on truncations from 1 to 2,000,000,000, on days, months and years, and on nested, widened and renamed columns. None took a wrong row or was refused.

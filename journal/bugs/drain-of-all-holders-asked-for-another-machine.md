@@ -14,3 +14,5 @@
 **Fix.** The message names the silent holders and one of the files, and says what to do if they are gone for good: start empty nodes at their addresses, or drop what needs the file. The drain still waits, as it must, since the disks may return.
 
 **Cost.** None.
+
+**Second look.** Both holders of a file were killed and drained, and a new machine was added. `weft status` named the two holders, a file and the way out, and no longer asked for another machine.

@@ -15,3 +15,5 @@
 At first a gateway that had also been replaced never learnt, since it gets no more entries, and so it failed its clients' commands for lack of a majority. A tester found that. Now a gateway that knows no leader asks the others each second whether it was removed, and believes a catalog that is newer than its own. `CatalogRecoveryTest.aDrainedGatewayThatGetsNoEntriesLearnsOfItsRemovalFromTheOthers` was run only with that change.
 
 **Cost.** There are two more calls between gateways, `audit.offer` and `member.removed`. Events that a drained gateway had not passed on stay on its disk if it never again reaches a member.
+
+**Second look.** With passwords and TLS, a user who was created in the moment of waking reached both members' audit logs, later statements got HTTP 410, and five commands went on to the next gateway. A gateway that was also replaced before it woke never learnt of its drain: it changed nothing, but commands stayed with it and were told that there was no majority. The new test passed 8 times of 8. A replaced gateway now asks the others, and a statement whose path ends in a slash, which had slipped through, is refused too.

@@ -14,3 +14,5 @@
 **Fix.** Those steps go through `LakeFolder.tidy`, which only logs a failure, as the removal of a failed write's files already did. An Iceberg drop lists the versions once more, since a writer may have added one. If that listing fails, it reports an unknown outcome; the second test was not run without this fix.
 
 **Cost.** Only the gateway's log tells that the files of a dropped table are still there.
+
+**Second look.** Each request of a drop on S3 was refused in turn, and each one that writes or deletes also lost its answer, for Iceberg and for Parquet. In these 96 cases no drop that had taken effect was called a plain failure, and none that succeeded left its table.

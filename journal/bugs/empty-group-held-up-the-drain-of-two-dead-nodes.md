@@ -14,3 +14,5 @@
 **Fix.** An empty group whose holders are all silent begins to retire as soon as one of them drains. It goes once every manifest has been read and the older writes have ended, whatever scratch leases are open. A file that is committed before then keeps the group, which `aFileThatIsCommittedLateKeepsTheGroupOfTwoDeadNodes` checks. Both simulations pass. In the tester's case, beside a job, the drain took 63 s on three busy cores.
 
 **Cost.** A spool that lay only on such holders is given up, and its job must draw it again, as after lost disks. No test has a job lose its spool in just this way.
+
+**Second look.** For six minutes pairs of five workers were frozen, drained and woken beside inserts and jobs; all 654 confirmed inserts and 26 kept models survived, and a long job reached the same bits as an undisturbed one. In another run a job lost its spool with a retired group, drew it again, and went on. By reading, a group with a committed file cannot be retired, since the rule was loosened only for scratch leases.

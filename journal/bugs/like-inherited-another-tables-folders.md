@@ -3,7 +3,7 @@
 - **Area:** access
 - **Class:** HOLE
 - **State:** fixed
-- **Found by:** the developers, by reading, on c025f50f
+- **Found by:** a tester of the clients and connectors, who suspected it on 8d073bea
 - **Reproduction:** none
 - **Test:** `IcebergFiltersTest.aTableThatIsLikeAnotherGetsItsPropertiesButNotItsFolders`
 

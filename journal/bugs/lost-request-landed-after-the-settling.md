@@ -15,3 +15,5 @@
 A catalog service has no such bound, and offers no way to call a request back, so for a service the same 15 minutes are an assumption.
 
 **Cost.** For that long, the user's `SETTLE WRITES` fails, whichever write she asks about. A look that finds the write is final at once.
+
+**Second look.** A commit's request was held back, and its user could not settle, before or after the gateway was killed and started again, while another user could. The request then arrived, and the settling first succeeded about 15 minutes after the restart.

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a tester of the core, on 8d073bea
 - **Reproduction:** none
-- **Test:** `RightsTest`
+- **Test:** `RightsTest.aModelOverAViewDoesNotCountTheRowsThatItHides`
 
 **How it showed.** A user who could read 500 of a table's 7,321 rows found the 7,321 in his model's export, and saw the rows in `EXPLAIN TRAIN` grow with an insert of hidden ones.
 

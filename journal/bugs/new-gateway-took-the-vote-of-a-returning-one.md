@@ -15,3 +15,5 @@
 If only one gateway was drained, and both it and its replacement are started at once, there is no vote to give. The one without then answers no statement until another is drained, or it is stopped.
 
 **Cost.** None.
+
+**Second look.** On three real gateways the race was brought about once, a second gateway was then killed and drained, and another was frozen for four seconds. The gateway without a vote answered within ten seconds, and none of 348 confirmed changes was missing. The new test passed 15 times of 15 on busy cores, and by reading, the loop only ever swaps one voter for a member, by compare-and-set; moves and recoveries were only read.

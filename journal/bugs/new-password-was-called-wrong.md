@@ -14,3 +14,5 @@
 **Fix.** It still lets nobody in, but answers that the password cannot be checked, and that this can be retried. The status is 424, since after 503 the JDBC driver would ask the same gateway for two minutes. The attempt is still in the audit log, and still counts as a guess. `aPasswordThatMayHaveBeenChangedGivesNoRights` now expects this refusal for a guess.
 
 **Cost.** During an outage, a password that is really wrong is not called so.
+
+**Second look.** Sixteen clients guessed at once, and got about five answers a second with a majority and two without, so the new answer speeds up no guessing. A user who exists and one who does not both got 424, at the same rate, and the known password could still read `system.jobs`.

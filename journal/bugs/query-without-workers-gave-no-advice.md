@@ -14,3 +14,5 @@
 **Fix.** It now says that nothing was changed, and that the statement can be retried. The error's code is the same. The tester's case showed the bug on the old code; the new test was run only with the fix.
 
 **Cost.** None.
+
+**Second look.** By reading, the change only rewords the error of the wait and keeps its code, and its test does not depend on the machine's speed.

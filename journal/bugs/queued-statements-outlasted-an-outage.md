@@ -15,3 +15,5 @@
 A first attempt told `Outages` how long each statement had queued, and changed nothing that we could measure; statements wait for the catalog in other places too. The test was not run without the fix, but the tester's script was.
 
 **Cost.** A statement that needs no catalog fails too, if it has to wait that long for a slot during an outage.
+
+**Second look.** With both followers frozen, 150 reads, inserts and schema changes that were sent at once to the leader all failed within 21 seconds. None of them had taken effect afterwards, and 30 more then succeeded. By reading, the new test does not depend on the machine's speed.

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a tester of the core, on 8d073bea
 - **Reproduction:** none
-- **Test:** `RightsTest`
+- **Test:** `RightsTest.anOwnerCannotListBatchesAfterARevokeByChangingHisOwnView`
 
 **How it showed.** The model read a table through its owner's view. After the `REVOKE`, `training_batch` was refused. Once he had dropped the view, it listed the table's ids, read afresh.
 

@@ -3,7 +3,7 @@
 - **Area:** jobs
 - **Class:** PROMISE
 - **State:** fixed
-- **Found by:** a tester of queries and models, on 8d073bea
+- **Found by:** a tester of the core, on 8d073bea
 - **Reproduction:** none
 - **Test:** `CronTimetableTest`
 
@@ -15,3 +15,5 @@
 At first it refused the library's forms with bars, such as `0 22 * * 1-5 || 0 6 * * 6`, so a stored schedule of that form never ran again. A tester found that, and `severalSchedulesInOneKeepTheirMeaning` failed on it. Now, of 200,000 random texts with unusual forms, it refuses none that the old code accepted.
 
 **Cost.** A stored schedule of six fields with both a day and a weekday now runs when either matches, from its next run on.
+
+**Second look.** About 250 unusual schedules were read by the old and the new code, and the meanings differed only as documented, except for the library's forms with bars. A stored schedule of two expressions joined by `||` ran before an upgrade, and afterwards never ran and gave no reason. That is fixed. A schedule with single bars in both its day and its weekday, which we never documented, has changed its meaning.

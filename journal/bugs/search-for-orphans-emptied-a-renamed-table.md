@@ -14,3 +14,5 @@
 **Fix.** The listing fails with `TRANSACTION_CONFLICT` unless the two folders are the same. Two tables in one folder were already refused.
 
 **Cost.** None.
+
+**Second look.** The first case now fails with a conflict, and both tables keep their rows. The search still runs on tables whose location ends in a slash, holds a space or begins with `s3a://`.

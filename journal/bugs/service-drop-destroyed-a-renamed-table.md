@@ -18,3 +18,5 @@ We did not rename the table to a unique name first, since some services cannot r
 
 **Cost.** A drop reads every table of the service, eight at a time, which takes a while if there are thousands. `DROP SCHEMA ... CASCADE` does so once. While any listed table is damaged, drops free no space.
 If files stay for that reason, or because they cannot be deleted, the statement succeeds, and only the gateway's log says so.
+
+**Second look.** The first case now holds, and a table that was also registered in another schema kept its files. It lost them if its second name or schema had a capital, or lay in a nested namespace, unless the catalog was attached with the settings that show such names. That [is fixed](service-drop-emptied-a-table-that-sql-cannot-name.md).

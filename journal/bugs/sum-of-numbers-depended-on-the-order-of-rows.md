@@ -14,3 +14,5 @@
 **Fix.** A source's `sum` or `avg` of that type is refused, with the advice to cast it.
 
 **Cost.** An existing model with such a sum cannot be trained until it is created again with a cast.
+
+**Second look.** By reading, the refusal covers `sum` and `avg` both in groupings and in windows. When tried, `variance` took no `NUMBER` at all, and `max` of one still worked.

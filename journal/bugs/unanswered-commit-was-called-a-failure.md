@@ -15,3 +15,5 @@
 `ServiceMends` keeps a drop from being sent twice. Glue and a Hive metastore were not tried.
 
 **Cost.** A service that fails while a commit only reads from it also gives `OUTCOME_UNKNOWN`. A drop whose answer is lost leaves the table's files.
+
+**Second look.** The answer to each changing request of a drop, an insert, a replacement and a creation through REST was lost or replaced by a server's error, and the outcome was reported truly, with one exception. After a 503 with `Retry-After`, Iceberg sent the commit again, took the conflict for a refusal, and could delete files of the commit that had been made. That [is fixed](repeated-commit-to-a-service-destroyed-the-table.md).

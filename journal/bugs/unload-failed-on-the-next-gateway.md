@@ -14,3 +14,5 @@
 **Fix.** On `NODE_FAILED`, an unload to a file begins its draft again, up to five times and 1.5 s apart. An unload to a stream still fails, since its rows cannot be taken back.
 
 **Cost.** None.
+
+**Second look.** Four unloads of 136 MB lost their gateway midway, and all wrote every row once; two of them had to start again on the next gateway. Unloads to gzip, CSV and Parquet during which a worker or a gateway was killed also succeeded.

@@ -3,7 +3,7 @@
 - **Area:** access
 - **Class:** PROMISE
 - **State:** fixed
-- **Found by:** a tester of the operator's tools, on 8d073bea
+- **Found by:** a tester of the clients and connectors, on 8d073bea
 - **Reproduction:** none
 - **Test:** `OperatorTest.aCommandPassesOverAWorker`
 
@@ -14,3 +14,5 @@
 **Fix.** A node that serves no clients says why in a header of that answer, and the command goes on to the next. The test was run only with the fix.
 
 **Cost.** None.
+
+**Second look.** With a worker first in the list, `sql`, `status` and `unload` said so and went on to the gateway. On a guarded cluster they, `load`, `backup` and `export` went on too, though there the reason given is that the node speaks no TLS.

@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -19,6 +20,7 @@ import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.List;
@@ -123,6 +125,28 @@ final class JobsTest {
 
         apply(Jobs.replaceLost(now(), run, version(0).withFiles(file(9), 2), LEASE));
         assertThat(Versions.all(now(), MODEL)).extracting(Version::manifest).containsExactly(file(9));
+    }
+
+    @Test
+    @KnownBug(value = "batches-after-a-runs-last-kept-version-are-forgotten", failsWith = "the recipe of iteration 7")
+    void aKeptVersionKeepsTheRecipeOfItsRunsLaterIterations() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 5);
+        apply(new VersionEdit(Transaction.on(now()), MODEL)
+                .tag("audit", 5)
+                .apply()
+                .build());
+        commit(first, 5, 10);
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        RunId second = startJob();
+        commit(second, 10, 20);
+        commit(second, 20, 30);
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(5L, 20L, 30L);
+
+        assertThat(Versions.recipe(now(), MODEL, 7))
+                .as("the recipe of iteration 7")
+                .isPresent();
     }
 
     @Test
