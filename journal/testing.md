@@ -152,6 +152,10 @@ and are **as strict** except that none of them plans a real query; that was [run
 The planted bug `changed-source` [was missed](promise-checks.md#the-planted-bugs), because its `UPDATE` has no client, and a write now commits only while its client listens. The patch gained a hunk that lets such a write through.
 Someone who had not written that found it **as strict**: the planted write, the promise and the run are the same.
 
+The tests that changed with the last fixes were read by someone who had not written them. Those of a copied Iceberg table, of a creation beside its rival's drop, of a guess during an outage and of equal values are **as strict**.
+The three tests of records in `WriteOutcomesTest` are **stricter**, since they check both sides of the 15 minutes. `aCopyWhoseGatewayDiesLeavesNoTableAndCanBeMadeAgain` is stricter in that the table is made again without deleting its folder,
+but **no longer asks that no stray file stays** in an Iceberg folder, since [those now stay on purpose](bugs/drop-deleted-the-data-of-an-unlisted-lodger.md).
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

@@ -11,7 +11,7 @@
 
 **Cause.** The advice for this case reached only the gateway's log, since the engine's record of a failed catalog holds no reason.
 
-**Fix.** An `UnopenedCatalog` stands in for it, and tells a statement to give the credentials again. For any other failure it points to the log, because such a message may name the catalog's location and the user's rights have not yet been checked. The code is `CATALOG_NOT_AVAILABLE`. The tester's case showed the bug on the old code; the new test was run only with the fix.
+**Fix.** An `UnopenedCatalog` stands in for it, and tells a statement to give the credentials again. For any other failure it points to the log, because such a message may name the catalog's location and the user's rights have not yet been checked. The code is `CATALOG_NOT_AVAILABLE`. The test fails on the code before the fix.
 
 **Cost.** None.
 

@@ -17,3 +17,4 @@ At first a gateway that had also been replaced never learnt, since it gets no mo
 **Cost.** There are two more calls between gateways, `audit.offer` and `member.removed`. Events that a drained gateway had not passed on stay on its disk if it never again reaches a member.
 
 **Second look.** With passwords and TLS, a user who was created in the moment of waking reached both members' audit logs, later statements got HTTP 410, and five commands went on to the next gateway. A gateway that was also replaced before it woke never learnt of its drain: it changed nothing, but commands stayed with it and were told that there was no majority. The new test passed 8 times of 8. A replaced gateway now asks the others, and a statement whose path ends in a slash, which had slipped through, is refused too.
+A gateway that was drained and replaced while it was frozen turned clients away within seconds of waking, and served again without a restart after a recovery that gave up its drain. No member turned clients away while it had no leader, nor after it had joined again and could reach only a gateway that had been frozen meanwhile. One whose second joining was given up by a recovery did so for about a second, until it had joined by itself.

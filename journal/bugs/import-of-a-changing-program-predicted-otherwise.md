@@ -11,6 +11,8 @@
 
 **Cause.** A file holds the state of some version, and an import makes it version 0, which is scored as iteration 1.
 
-**Fix.** If the file names its version, and the program's state or scoring step there differs from that at version 0, the import is refused and says so. The test was not run without the fix; the tester's script was.
+**Fix.** If the file names its version, and the program's state or scoring step there differs from that at version 0, the import is refused and says so. The test fails on the code before the fix.
 
 **Cost.** Such a model can be copied only by `CLONE` or a backup. To start from its weights all the same, remove `weft.version` from the file.
+
+**Second look.** Standard networks with all four optimizers, with and without the provisional update, with embeddings, residual blocks, mixed precision and quantiles were imported and predicted exactly as before, and the five example programs were accepted. A PREDICT that reads a moment of MINIMIZE is still imported without a word, and differed by 0.08. RESTORE VERSION and early stopping also renumber a version, and the restored one of a changing program predicted otherwise.

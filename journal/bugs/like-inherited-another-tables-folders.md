@@ -14,3 +14,5 @@
 **Fix.** `CreationMends` leaves `location` and `data_location` out of what is inherited. The case through a REST catalog was run again.
 
 **Cost.** None. An administrator can still name either place.
+
+**Second look.** A user who is no administrator made tables `LIKE` one with a `data_location`, through a REST catalog and in a folder, and each got its own folder. Naming a place in capitals or through `extra_properties` was refused. Through the REST catalog that user could still put a table into another's folder by slashes in its name, which was [a separate bug](name-with-slashes-chose-a-folder.md).

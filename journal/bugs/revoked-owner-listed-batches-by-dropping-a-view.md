@@ -11,6 +11,8 @@
 
 **Cause.** The right was judged by the model's query as it reads now, and an owner passes if a name in that is gone. A view that he had replaced did as well. The frozen query then ran with no check.
 
-**Fix.** `training_batch` also analyses the run's frozen query with the user's rights. The tables and views that exist and that he may not read are left unfrozen in it, so that their rights are asked for. The test was not run without the fix; the tester's script was.
+**Fix.** `training_batch` also analyses the run's frozen query with the user's rights. The rights to those of its tables and views that still exist are asked for. The test fails on the code before the fix.
 
-**Cost.** One more analysis, if anything under the source is closed to the user. His old batches are then also refused if a hidden table has changed so that the old query no longer fits it. A table that has been dropped or renamed has no rights under its old name, and its batches can be listed, as the guide says. An owner who changes his view still sees `m.inputs`, which reads nothing anew.
+**Cost.** One more analysis, if anything under the source is closed to the user. A table that has been dropped or renamed has no rights under its old name, and its batches can be listed, as the guide says.
+
+**Second look.** Batches stayed refused after a REVOKE when the dropped view had invoker's rights, read an old version, used a table function or lay over another user's view, and users who had the right could list them through views, roles and a trained clone. Two faults showed: a column added under a view of SELECT * makes the reader's old batches refused, which the earlier build listed, and dropping the view still gives a revoked owner the embedded keys and the export. [The first](added-column-took-batches-from-a-views-reader.md) and [the second](revoked-owner-read-keys-by-dropping-a-view.md) are fixed.

@@ -14,3 +14,5 @@
 **Fix.** `SchemaMends` refuses such a rollback, by the same search for keys that guards `DROP COLUMN`.
 
 **Cost.** A rollback reads the manifests of its snapshot's deletes. That snapshot can only be read with `FOR VERSION AS OF`.
+
+**Second look.** Both forms of rollback were tried in a folder after the key had been dropped, dropped and added again, renamed, widened, or removed, retyped or moved by a replacement. Each was either refused or gave the right rows, and `FOR VERSION AS OF` read the snapshot each time.

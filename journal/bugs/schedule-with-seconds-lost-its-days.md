@@ -17,3 +17,4 @@ At first it refused the library's forms with bars, such as `0 22 * * 1-5 || 0 6 
 **Cost.** A stored schedule of six fields with both a day and a weekday now runs when either matches, from its next run on.
 
 **Second look.** About 250 unusual schedules were read by the old and the new code, and the meanings differed only as documented, except for the library's forms with bars. A stored schedule of two expressions joined by `||` ran before an upgrade, and afterwards never ran and gave no reason. That is fixed. A schedule with single bars in both its day and its weekday, which we never documented, has changed its meaning.
+For 1,517 schedules, most of them with single or double bars, the next nine times were the same as in the previous release wherever that accepted the schedule. A schedule with `||` that the previous release had stored ran again after an upgrade.

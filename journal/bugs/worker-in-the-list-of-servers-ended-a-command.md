@@ -11,7 +11,7 @@
 
 **Cause.** A command takes the first node that answers `/health`, as a worker does.
 
-**Fix.** A node that serves no clients says why in a header of that answer, and the command goes on to the next. The test was run only with the fix.
+**Fix.** A node that serves no clients says why in a header of that answer, and the command goes on to the next. The test fails on the code before the fix.
 
 **Cost.** None.
 

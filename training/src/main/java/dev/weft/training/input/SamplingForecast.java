@@ -8,5 +8,6 @@ package dev.weft.training.input;
  * @param firstSeconds until the first batch is ready
  * @param laterSeconds the time that later scans take from training, which goes on beside them
  */
-public record SamplingForecast(
-        long sourceRows, long scans, long spoolBytes, double firstSeconds, double laterSeconds) {}
+public record SamplingForecast(long sourceRows, long scans, long spoolBytes, double firstSeconds, double laterSeconds) {
+    public static final SamplingForecast NONE = new SamplingForecast(0, 0, 0, 0, 0);
+}

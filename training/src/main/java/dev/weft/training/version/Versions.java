@@ -79,9 +79,14 @@ public final class Versions {
         return snapshot.scan(prefix(model), Version.class);
     }
 
+    /** What made the versions that are kept, oldest first. */
+    public static List<TrainingRecipe> recipes(Snapshot snapshot, Model model) {
+        return snapshot.scan(recipePrefix(model), TrainingRecipe.class);
+    }
+
     /** What made a version that is kept. For one that was restored or cloned, it is what made its content. */
     public static TrainingRecipe recipeOf(Snapshot snapshot, Model model, Version version) {
-        return snapshot.scan(recipePrefix(model), TrainingRecipe.class).reversed().stream()
+        return recipes(snapshot, model).reversed().stream()
                 .filter(recipe -> recipe.after() < version.number())
                 .findFirst()
                 .orElseThrow();

@@ -168,12 +168,42 @@ final class RightsTest {
         for (String change : List.of(
                 "CREATE OR REPLACE VIEW desk.shown AS " + PATIENTS, "DROP VIEW desk.shown", "DROP SCHEMA desk")) {
             owner.run(change);
-            denied(owner, batch);
+            denied(owner, batch, "SELECT * FROM listed.inputs");
         }
         admin.run("GRANT SELECT ON staff TO lister");
         assertThat(owner.rows(batch)).isNotEmpty();
+        assertThat(owner.rows("SELECT * FROM listed.inputs")).isNotEmpty();
         admin.run("DROP TABLE staff");
         assertThat(owner.rows(batch)).isNotEmpty();
+    }
+
+    @Test
+    void aChangeToATableUnderAViewTakesNoBatchesFromItsReader() {
+        Sql owner = creator("auditor");
+        String view = "CREATE OR REPLACE VIEW visits AS SELECT * FROM all_visits";
+        run(admin, "CREATE TABLE all_visits AS " + PATIENTS, view, "GRANT SELECT ON visits TO auditor");
+        run(
+                owner,
+                "CREATE MODEL audited WITH (label = 'y', id = 'id') AS SELECT id, diagnosis, y FROM visits",
+                "TRAIN MODEL audited FOR 1 ITERATIONS");
+
+        run(admin, "ALTER TABLE all_visits ADD COLUMN ward integer", view);
+
+        assertThat(owner.rows("SELECT id FROM TABLE(training_batch('audited', 1))"))
+                .isNotEmpty();
+    }
+
+    @Test
+    void onlyAnAdministratorChoosesAFolderByATablesName() throws IOException {
+        try (var service = new ViewService()) {
+            Sql maker = user("placer");
+            run(admin, service.attachment("placed"), "GRANT CREATE ON CATALOG placed TO placer");
+            try {
+                fails(maker, "CREATE TABLE placed.main.\"sales/x\" AS SELECT 1 x", "choose where a table's files go");
+            } finally {
+                admin.run("DROP CATALOG placed");
+            }
+        }
     }
 
     @Test
@@ -192,6 +222,9 @@ final class RightsTest {
         String export = "/weft/models/v1/safetensors?model=sampled";
         String explain = "EXPLAIN (FORMAT JSON) TRAIN MODEL sampled FOR 5 ITERATIONS";
         assertThat(owner.rows(explain)).asString().contains("expected_seconds").doesNotContain("source_rows");
+        assertThat(owner.rows("EXPLAIN TRAIN MODEL sampled FOR 5 ITERATIONS"))
+                .asString()
+                .contains("and the time for sampling the source");
         denied(owner, "EXPLAIN TRAIN MODEL sampled FOR 1 EPOCHS");
         assertThat(cluster.http("https", cluster.port(0), "GET", export, signedInAs("counter"))
                         .body())

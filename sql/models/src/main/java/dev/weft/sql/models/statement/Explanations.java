@@ -62,8 +62,10 @@ final class Explanations {
                 seesSource || !(trainRequest.extent() instanceof TrainRequest.Epochs),
                 "explain a number of epochs without the right to read the tables of the model's source; give ITERATIONS instead");
         List<Machine> machines = trainingService.layouts().machines(explain.analyze() ? 0 : trainRequest.nodes());
-        LongFunction<SamplingForecast> sampling =
-                TrainingStatements.withSource(() -> trainingService.forecastSampling(model, snapshot, machines));
+        // Even the time that sampling takes would give the number of rows under a view away.
+        LongFunction<SamplingForecast> sampling = seesSource
+                ? TrainingStatements.withSource(() -> trainingService.forecastSampling(model, snapshot, machines))
+                : _ -> SamplingForecast.NONE;
         long latest = Math.max(0, Versions.latestNumber(snapshot, model));
         long iterations = switch (trainRequest.extent()) {
             case TrainRequest.Iterations(long count) -> count;

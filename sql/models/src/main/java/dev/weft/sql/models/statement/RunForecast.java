@@ -53,7 +53,7 @@ record RunForecast(
         return (double) iterations * batchSize / sampling.sourceRows();
     }
 
-    /** @param seesSource whether the reader may know how large the source is. Anyone who may train can time a run */
+    /** @param seesSource whether the reader may know how large the source is */
     Map<String, Object> figures(boolean seesSource) {
         if (!seesSource) {
             return Map.of("expected_seconds", seconds());
@@ -72,7 +72,7 @@ record RunForecast(
 
     String text(boolean seesSource) {
         if (!seesSource) {
-            return "In all: " + time(seconds()) + "\n";
+            return "In all: " + time(seconds()) + ", and the time for sampling the source\n";
         }
         return String.format(
                 Locale.ROOT,

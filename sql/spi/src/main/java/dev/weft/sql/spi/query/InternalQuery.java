@@ -4,11 +4,13 @@ import dev.weft.cluster.catalog.Snapshot;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A statement for {@link InternalQueries}, and everything else that its answer depends on.
  *
  * @param frozen tables and views that are read as they were, whatever has happened to them since
+ * @param rechecked the keys of those frozen ones to which the user needs a right all the same
  * @param snapshot where all other names are looked up, instead of in a fresh snapshot; the caller keeps it pinned
  * @param properties Trino's session properties
  */
@@ -16,6 +18,7 @@ public record InternalQuery(
         String sql,
         QuerySettings settings,
         FrozenTables frozen,
+        Set<String> rechecked,
         Optional<Snapshot> snapshot,
         Map<String, String> properties) {
     /** The session property under which a query gives the same rows every time, or is refused. */
@@ -32,7 +35,7 @@ public record InternalQuery(
     }
 
     public static InternalQuery of(String sql, QuerySettings settings) {
-        return new InternalQuery(sql, settings, FrozenTables.NONE, Optional.empty(), Map.of());
+        return new InternalQuery(sql, settings, FrozenTables.NONE, Set.of(), Optional.empty(), Map.of());
     }
 
     /** A statement that does not depend on its settings. */
@@ -45,14 +48,18 @@ public record InternalQuery(
     }
 
     public InternalQuery reading(FrozenTables frozen) {
-        return new InternalQuery(sql, settings, frozen, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
+    }
+
+    public InternalQuery rechecking(Set<String> rechecked) {
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
     }
 
     public InternalQuery at(Snapshot snapshot) {
-        return new InternalQuery(sql, settings, frozen, Optional.of(snapshot), properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, Optional.of(snapshot), properties);
     }
 
     public InternalQuery with(Map<String, String> properties) {
-        return new InternalQuery(sql, settings, frozen, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.access;
 
-import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.CpuBudget;
@@ -18,6 +17,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.Versions;
 import io.trino.spi.ErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -176,10 +176,16 @@ public final class Permissions {
         SourceQuery source = model.definition().trainingSource();
         try {
             InternalQueries.Description read = describe(source, Instant.now(), FrozenTables.NONE);
-            return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
+            if (!rights.isOwnedBy(user)) {
+                return isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
+            }
         } catch (TrinoException e) {
-            return rights.isOwnedBy(user) && SOURCE_HAS_CHANGED.contains(e.getErrorCode());
+            if (!rights.isOwnedBy(user) || !SOURCE_HAS_CHANGED.contains(e.getErrorCode())) {
+                return false;
+            }
         }
+        // An owner can change what the query means, so what it meant when the model was trained counts too.
+        return Versions.recipes(snapshot, model).stream().allMatch(recipe -> mayReadAgain(recipe.source()));
     }
 
     /** Whether the user may also read all that lies under the source's views. A forecast of its size rests on that. */
@@ -193,20 +199,15 @@ public final class Permissions {
 
     /**
      * Whether the user may still run a query that was frozen earlier. Its names can mean something else by now, as when one of its
-     * views has been dropped, so it is analysed as it was. Only what is closed to the user is left unfrozen, and so is asked for.
+     * views has been dropped, so it is analysed as it was.
      */
     public boolean mayReadAgain(FrozenQuery source) {
         FrozenTables frozen = Json.read(source.snapshot(), FrozenTables.class);
-        Set<String> closed = closedAmong(frozen);
-        if (closed.isEmpty()) {
+        if (closedAmong(frozen).isEmpty()) {
             return true;
         }
-        Map<String, String> others = Maps.filterKeys(frozen.records(), key -> !closed.contains(key));
         try {
-            describe(
-                    source.query(),
-                    Instant.ofEpochMilli(source.timeMillis()),
-                    new FrozenTables(others, frozen.versions(), frozen.rows(), frozen.roots()));
+            describe(source.query(), Instant.ofEpochMilli(source.timeMillis()), frozen);
             return true;
         } catch (TrinoException _) {
             return false;
@@ -225,8 +226,10 @@ public final class Permissions {
     private InternalQueries.Description describe(SourceQuery source, Instant time, FrozenTables frozen) {
         var settings =
                 new QuerySettings(user, source.catalog(), source.schema(), time, source.timeZone(), source.language());
-        InternalQuery query =
-                InternalQuery.of(source.sql(), settings).at(snapshot).reading(frozen);
+        InternalQuery query = InternalQuery.of(source.sql(), settings)
+                .at(snapshot)
+                .reading(frozen)
+                .rechecking(closedAmong(frozen));
         return ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
     }
 

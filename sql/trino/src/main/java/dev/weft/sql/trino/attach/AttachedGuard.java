@@ -8,6 +8,7 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSecurityContext;
+import io.trino.spi.connector.SchemaTableName;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Map;
@@ -59,9 +60,7 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
                 needed == Privilege.SELECT || !readOnly,
                 "change the catalog " + catalog + ", which was attached as read_only");
         // A catalog service lets a table lie anywhere that the catalog's key reaches, also among another table's files.
-        if (needed == Privilege.CREATE
-                && arguments[2] instanceof Map<?, ?> properties
-                && PLACES.stream().anyMatch(properties::containsKey)) {
+        if (needed == Privilege.CREATE && choosesPlace((SchemaTableName) arguments[1], (Map<?, ?>) arguments[2])) {
             user.requireAdministrator("choose where a table's files go in the catalog " + catalog);
         }
         // As with Weft's own tables, others can read a view only if its owner could grant what it reads.
@@ -73,5 +72,11 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
                     "do this without " + needed + " on the catalog " + catalog);
         }
         return null;
+    }
+
+    /** Without a property, the connector puts the name into the table's path as it is. */
+    private static boolean choosesPlace(SchemaTableName table, Map<?, ?> properties) {
+        return PLACES.stream().anyMatch(properties::containsKey)
+                || table.toString().contains("/");
     }
 }

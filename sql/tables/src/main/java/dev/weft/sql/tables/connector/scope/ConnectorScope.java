@@ -97,7 +97,8 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
 
     @Override
     public synchronized boolean isFrozen(String key) {
-        return internal.filter(query -> query.frozen().records().containsKey(key))
+        return internal.filter(query -> query.frozen().records().containsKey(key)
+                        && !query.rechecked().contains(key))
                 .isPresent();
     }
 
