@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 495, 468 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 497, 470 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -241,6 +241,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A source could call random() in the argument of a table function](random-in-a-table-functions-argument.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
+| WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table whose size was computed from `key_space`](size-computed-from-key-space-escaped-clipping.md) |  | fixed |
 | WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
@@ -344,6 +345,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
 | WRONG | [The import of a program that changes with the iteration predicted otherwise](import-of-a-changing-program-predicted-otherwise.md) |  | fixed |
+| WRONG | [An import zeroed a moment that PREDICT reads](import-zeroed-a-moment-that-predict-reads.md) |  | fixed |
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |

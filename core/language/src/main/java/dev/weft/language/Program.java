@@ -20,6 +20,31 @@ public interface Program {
      */
     Optional<Step> scoring(long version, int rows);
 
+    /** Whether the same state is sure to give the same predictions under both numbers of a version. */
+    default boolean scoresAlike(long version, long other) {
+        try {
+            return scoringOperators(version).equals(scoringOperators(other));
+        } catch (ArithmeticException _) {
+            // Under one of the numbers there are no predictions at all.
+            return false;
+        }
+    }
+
+    /** The operators that score a version, with the values that their scalars then have. */
+    private List<Object> scoringOperators(long version) {
+        return scoring(version, 2).map(Step::operators).orElse(List.of()).stream()
+                .map(operator -> operator instanceof Operator.Apply(var shape, var formula, var inputs, var scalars)
+                        ? List.of(
+                                shape,
+                                formula,
+                                inputs,
+                                scalars.stream()
+                                        .map(scalar -> scalar.at(version + 1))
+                                        .toList())
+                        : (Object) operator)
+                .toList();
+    }
+
     /** The state that has a row for each key. It is the same in all iterations. */
     default List<KeyedTable> keyedTables() {
         return List.of();

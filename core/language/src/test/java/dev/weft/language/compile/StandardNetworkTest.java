@@ -68,6 +68,20 @@ final class StandardNetworkTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("networks")
+    void allVersionsAreScoredAlike(Options plain) {
+        var schedule = new Optimization.RateSchedule(3, 10, Optimization.DecayShape.COSINE, 0.1);
+        var scheduled = new Optimization(plain.optimization().optimizer(), 0.05, 1, schedule);
+        var design = new NetworkDesign(1, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0);
+        var elaborate = new Options(
+                plain.task(), List.of(5, 5), plain.activation(), plain.dropout(), plain.weighted(), design, scheduled);
+        for (Options options : List.of(plain, elaborate, provisional(scheduled))) {
+            Program program = bind(options, ROWS, 0.05);
+            assertThat(List.of(1L, 2L, 7L, 1000L)).allMatch(version -> program.scoresAlike(0, version));
+        }
+    }
+
     /** The reference holds the settled weights and the guess as two whole networks, and knows nothing of pending changes. */
     @ParameterizedTest
     @EnumSource(Optimizer.class)

@@ -299,7 +299,8 @@ final class ExchangeTest {
             strings = {
                 "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (2 * matmul(features[i], w[i-1]))",
                 "p[i:1...] AS (matmul(features[i], w[i-1]) / (1 - pow(0.9, i)))",
-                "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (matmul(features[i], w[i-1] + w[i-3]))"
+                "p[i:1...2] AS (matmul(features[i], w[i-1])), p[i:3...] AS (matmul(features[i], w[i-1] + w[i-3]))",
+                "p[i:1...] AS (matmul(features[i], w[i-1] - w_moment1[i-1]))"
             })
     void aVersionIsNotImportedIfVersion0WouldPredictOtherwise(String prediction) {
         String create = """

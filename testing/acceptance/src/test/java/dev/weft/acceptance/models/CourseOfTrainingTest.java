@@ -3,6 +3,7 @@ package dev.weft.acceptance.models;
 import static dev.weft.acceptance.models.Models.digest;
 import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
@@ -61,6 +62,28 @@ final class CourseOfTrainingTest {
         assertThat(row(sql, "TRAIN MODEL halved_early TO VERSION 41"))
                 .as("a restore never passes the target")
                 .containsEntry("version", 40L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "p[i:1...30] AS (matmul(features[i], w[i-1])), p[i:31...] AS (-matmul(features[i], w[i-1]))",
+                "p[i:1...] AS (matmul(features[i], w[i-1]) * if(i <= 30, 1.0, -1.0))"
+            })
+    void aVersionIsNotRestoredUnderANumberAtWhichItWouldPredictOtherwise(String prediction) {
+        sql.execute("""
+                CREATE OR REPLACE MODEL turning WITH (label = 'label', id = 'id', %s) AS TABLE examples USING RECURSIVE
+                    w[0] AS (zero_blocks(feature_width, 2)), cost[i:1...] AS (mean(cross_entropy(matmul(features[i], w[i-1]), labels[i]))), %s
+                MINIMIZE cost[i] OVER w PREDICT p[i]""".formatted(STOPPING, prediction));
+        String refusal = "Version 10 cannot be restored: as version 41 it would predict otherwise";
+        Map<String, Object> end = row(sql, "TRAIN MODEL turning TO VERSION 100");
+        assertThat(end).containsEntry("version", 40L).containsEntry("published", false);
+        assertThat((String) end.get("not_published_because")).contains(refusal);
+        assertThatThrownBy(() -> sql.execute("ALTER MODEL turning RESTORE VERSION 10"))
+                .hasMessageContaining(refusal);
+
+        sql.execute("ALTER MODEL turning PUBLISH VERSION 10");
+        sql.execute("ALTER MODEL turning RESTORE VERSION 40");
     }
 
     @Test

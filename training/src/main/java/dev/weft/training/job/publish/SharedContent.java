@@ -51,6 +51,11 @@ record SharedContent(Store store) {
             throw ModelException.invalid(
                     "Version %d cannot be restored: the program's state has other tables by now", original.number());
         }
+        if (!model.program().scoresAlike(original.number(), number)) {
+            throw ModelException.invalid(
+                    "Version %d cannot be restored: as version %d it would predict otherwise, since the program's PREDICT depends on the iteration; CLONE keeps its number",
+                    original.number(), number);
+        }
         StoredFile manifest = store.writeManifest(
                 lease,
                 MANIFEST,

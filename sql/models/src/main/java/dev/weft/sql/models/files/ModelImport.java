@@ -63,14 +63,18 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         }
     }
 
-    /** An import is version 0, so it stands for a later version only if the program keeps and scores the two alike. */
+    /**
+     * An import is version 0, in which the optimizer's state is zero. So it stands for a later version only if the program
+     * keeps and scores the two alike, and scores without that state.
+     */
     private static void requireFitForVersion0(Model model, Safetensors head) {
         Long version = Longs.tryParse(head.metadata().getOrDefault(ModelExport.VERSION_KEY, "0"));
         if (version == null || version <= 0 || version == Long.MAX_VALUE) {
             return;
         }
         if (!exportedNames(model, version).equals(exportedNames(model, 0))
-                || !scoring(model, version).equals(scoring(model, 0))) {
+                || !model.program().scoresAlike(version, 0)
+                || predictsFromOptimizersState(model)) {
             throw invalid(
                     "This file is of version %d and would become version 0, at which the model's program has another state or predicts otherwise; use CLONE or a backup",
                     version);
@@ -84,19 +88,13 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
                 .collect(Collectors.toSet());
     }
 
-    /** The operators that score a version, with the values that their scalars then have. */
-    private static List<Object> scoring(Model model, long version) {
-        return model.program().scoring(version, 2).map(Step::operators).orElse(List.of()).stream()
-                .map(operator -> operator instanceof Operator.Apply(var shape, var formula, var inputs, var scalars)
-                        ? List.of(
-                                shape,
-                                formula,
-                                inputs,
-                                scalars.stream()
-                                        .map(scalar -> scalar.at(version + 1))
-                                        .toList())
-                        : (Object) operator)
-                .toList();
+    private static boolean predictsFromOptimizersState(Model model) {
+        return model.program().scoring(0, 2).map(Step::operators).orElse(List.of()).stream()
+                .anyMatch(operator -> switch (operator) {
+                    case Operator.Read read -> Parameter.isOptimizers(model, read.slot());
+                    case Operator.Lookup lookup -> Parameter.isOptimizers(model, lookup.slot());
+                    default -> false;
+                });
     }
 
     private static Optional<Encoding> encodingIn(Safetensors head) throws IOException {
