@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 497, 470 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 500, 472 are fixed and 28 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -422,6 +422,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |
+| HOLE | [A revoked owner read his model's keys in an old transaction, once he had replaced the model](revoked-owner-read-keys-in-an-old-transaction.md) |  | fixed |
+| HOLE | [A revoked owner can see his model's inputs and keys again by training it on other rows](revoked-owner-reads-keys-after-one-more-run.md) |  | **open** |
 | HOLE | [A link that was swapped in while a node made a folder could get an empty folder made outside the catalog](swapped-link-gets-an-empty-folder.md) |  | fixed |
 | HOLE | [An open transaction kept rights that had been revoked](transaction-kept-revoked-rights.md) |  | fixed |
 | HOLE | [Whoever sent the id of another user's transaction had that user's rights in Weft's own listings](transaction-lent-its-users-rights.md) |  | fixed |
@@ -442,6 +444,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [What a login with a capital had made never became that user's](login-with-a-capital-never-became-a-user.md) |  | fixed |
 | PROMISE | [A gateway that was cut off called a new password wrong](new-password-was-called-wrong.md) |  | fixed |
 | PROMISE | [Restoring a backup of an earlier release hides the inputs of its models that read a view](old-backups-change-who-sees-inputs.md) |  | **open** |
+| PROMISE | [A model's owner lost its inputs when the former author of his view ceased to be an administrator](owner-lost-his-model-when-a-views-author-left.md) |  | fixed |
 | PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
 | PROMISE | [After a restore, a user whose name had been reused did not count as having started her own jobs](restored-user-lost-sight-of-her-jobs.md) |  | fixed |

@@ -14,3 +14,5 @@
 **Fix.** All tables stay frozen for that check, and the query names those whose rights are asked for all the same.
 
 **Cost.** None.
+
+**Second look.** A view's reader kept his batches and inputs after the table under it gained a column, lost one, was replaced, and was renamed and made again with other columns, and also after a backup was restored. After a `REVOKE`, batches stayed refused through a nested view, a view with `SECURITY INVOKER` and a table function, and came back with a new `GRANT`. He still lost them when the view's former author ceased to be an administrator, although another had taken the view over. That [is fixed](owner-lost-his-model-when-a-views-author-left.md).

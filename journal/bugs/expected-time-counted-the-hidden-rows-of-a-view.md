@@ -14,3 +14,5 @@
 **Fix.** For a user who may not read all that lies under the source, sampling is not forecast at all. The test sees that in the text; the tester's script does the sum.
 
 **Cost.** For such a user the expected time leaves sampling out, and the text says so.
+
+**Second look.** The sum that had given the hidden rows no longer gave them. For a view's reader, `EXPLAIN TRAIN` as text and as JSON, and `EXPLAIN ANALYZE TRAIN`, worked for a number of iterations, for a version already reached and for an interval, and were refused for epochs, as documented.

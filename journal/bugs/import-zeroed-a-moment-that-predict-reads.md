@@ -14,3 +14,5 @@
 **Fix.** If the file names a version after 0, and `PREDICT` reads the optimizer's state, the import is refused. The test was not run without the fix; the tester's script was. The moment of a keyed table is refused by the same check, but was not tried.
 
 **Cost.** Such a model can be copied only by `CLONE` or a backup. To start from its weights all the same, remove `weft.version` from the file.
+
+**Second look.** The import of a program whose `PREDICT` reads a moment was refused. Nine built-in networks and two hand-written programs, one with averaged weights, were still imported and predicted the same to the bit.

@@ -14,3 +14,5 @@
 **Fix.** `AttachedGuard` takes a slash in the name for the choice of a place.
 
 **Cost.** None.
+
+**Second look.** A slash in the name was refused in `CREATE TABLE`, with and without a query or `OR REPLACE`, and a rename was refused too, while an administrator could still make such a table. Names such as `..`, names with `%2F`, a backslash, `#` or `?`, and a partition column and value with `../` all stayed in the table's own folder.

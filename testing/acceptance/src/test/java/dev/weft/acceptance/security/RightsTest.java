@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.ObjectArrays;
 import dev.weft.harness.Await;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +176,68 @@ final class RightsTest {
         assertThat(owner.rows("SELECT * FROM listed.inputs")).isNotEmpty();
         admin.run("DROP TABLE staff");
         assertThat(owner.rows(batch)).isNotEmpty();
+    }
+
+    @Test
+    void norInAnOldTransactionOnceHeHasReplacedTheModel() throws SQLException {
+        Sql owner = ownerOfAModelOverHisView("lingerer");
+        try (Sql transaction = signIn("lingerer")) {
+            transaction.connection().setAutoCommit(false);
+            transaction.run("SELECT * FROM of_lingerer.inputs");
+
+            admin.run("REVOKE SELECT ON lingerer_staff FROM lingerer");
+            run(
+                    owner,
+                    "CREATE OR REPLACE VIEW lingerer_desk.shown AS " + PATIENTS,
+                    model("of_lingerer", "lingerer_desk.shown").replace("CREATE", "CREATE OR REPLACE"));
+
+            denied(transaction, "SELECT * FROM of_lingerer.inputs");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "revoked-owner-reads-keys-after-one-more-run", failsWith = "of_retrainer.inputs")
+    void norOnceNoVersionOfTheOldRunIsKept() {
+        Sql owner = ownerOfAModelOverHisView("retrainer");
+
+        admin.run("REVOKE SELECT ON retrainer_staff FROM retrainer");
+        run(
+                owner,
+                "CREATE OR REPLACE VIEW retrainer_desk.shown AS " + PATIENTS,
+                "ALTER MODEL of_retrainer SET (keep_versions = 1, keep_jobs = 1)",
+                "TRAIN MODEL of_retrainer FOR 1 ITERATIONS");
+
+        denied(owner, "SELECT * FROM of_retrainer.inputs");
+    }
+
+    /** Makes a user whose trained model reads an administrator's table through a view of his own. All are named after him. */
+    private static Sql ownerOfAModelOverHisView(String name) {
+        Sql owner = creator(name);
+        run(
+                admin,
+                "CREATE TABLE %s_staff AS %s".formatted(name, PATIENTS),
+                "GRANT SELECT ON %1$s_staff TO %1$s".formatted(name));
+        run(
+                owner,
+                "CREATE SCHEMA %s_desk".formatted(name),
+                "CREATE VIEW %1$s_desk.shown AS SELECT * FROM weft.main.%1$s_staff".formatted(name),
+                model("of_" + name, name + "_desk.shown"),
+                "TRAIN MODEL of_%s FOR 1 ITERATIONS".formatted(name));
+        return owner;
+    }
+
+    @Test
+    void aViewsReaderKeepsHisModelWhenItsFormerAuthorLosesHerRights() {
+        Sql author = user("predecessor");
+        Sql owner = creator("heir");
+        String view = "CREATE OR REPLACE VIEW handed_over AS SELECT * FROM inherited";
+        run(admin, "GRANT administrators TO predecessor", "CREATE TABLE inherited AS " + PATIENTS);
+        run(author, view, "GRANT SELECT ON handed_over TO heir");
+        run(owner, model("of_heir", "handed_over"), "TRAIN MODEL of_heir FOR 1 ITERATIONS");
+
+        run(admin, view, "REVOKE administrators FROM predecessor");
+
+        assertThat(owner.rows("SELECT * FROM of_heir.inputs")).isNotEmpty();
     }
 
     @Test

@@ -10,7 +10,7 @@ import java.util.Set;
  * A statement for {@link InternalQueries}, and everything else that its answer depends on.
  *
  * @param frozen tables and views that are read as they were, whatever has happened to them since
- * @param rechecked the keys of those frozen ones to which the user needs a right all the same
+ * @param rechecked the keys of those frozen ones to which the user needs a right all the same, though the owners of other users' views do not
  * @param snapshot where all other names are looked up, instead of in a fresh snapshot; the caller keeps it pinned
  * @param properties Trino's session properties
  */

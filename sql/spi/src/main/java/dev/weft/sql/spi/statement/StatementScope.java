@@ -28,6 +28,6 @@ public interface StatementScope {
     /** Whether this is a model's query, which runs in its owner's name for whoever trains the model. */
     boolean isQueryOfAModel();
 
-    /** Whether the record with this key is among the frozen tables of an internal query. */
-    boolean isFrozen(String key);
+    /** Whether the record with this key is among the frozen tables of an internal query, and this user needs no right to it. */
+    boolean isFrozenFor(String user, String key);
 }

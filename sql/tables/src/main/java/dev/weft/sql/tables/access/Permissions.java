@@ -202,6 +202,10 @@ public final class Permissions {
      * views has been dropped, so it is analysed as it was.
      */
     public boolean mayReadAgain(FrozenQuery source) {
+        if (current != snapshot) {
+            // The analysis below goes by the rights at its snapshot.
+            return new Permissions(user, current, current, true, queries).mayReadAgain(source);
+        }
         FrozenTables frozen = Json.read(source.snapshot(), FrozenTables.class);
         if (closedAmong(frozen).isEmpty()) {
             return true;

@@ -334,7 +334,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      */
     private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
         return (OPEN_SCHEMAS.contains(table.getSchemaName()) && !table.equals(AuditTable.NAME))
-                || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
+                || StatementScope.of(context.getTransactionHandle())
+                        .isFrozenFor(context.getIdentity().getUser(), Tables.key(table));
     }
 
     /** @param definer the user with whose rights the view runs, unless it runs with its invoker's */

@@ -96,9 +96,10 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     }
 
     @Override
-    public synchronized boolean isFrozen(String key) {
-        return internal.filter(query -> query.frozen().records().containsKey(key)
-                        && !query.rechecked().contains(key))
+    public synchronized boolean isFrozenFor(String reader, String key) {
+        return internal.filter(query -> query.frozen().records().containsKey(key))
+                .filter(query ->
+                        !(query.rechecked().contains(key) && query.user().equalsIgnoreCase(reader)))
                 .isPresent();
     }
 
