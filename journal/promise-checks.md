@@ -274,3 +274,24 @@ P10 to P12, P98 and P115 were not checked, and six promises only in part. These 
 - A drained gateway once refused connections after it woke.
 - A source of wide rows with `UNION ALL` and `GROUP BY` once failed for memory, though `CREATE TABLE AS` could run it.
 - `evaluate` with `PARTITION BY` gives one row for no input, `feature_importance` gives NaN if all weights are 0, and `CREATE MODEL` does not find a column named `İ`.
+
+### After those fixes
+
+Further testers each read some of the fixes and tried to break them on real processes, and each bug's file says what they tried. They found five faults that the fixes had caused, and twelve that they had missed. All are fixed but [one](bugs/revoked-owner-reads-keys-after-one-more-run.md).
+Another checked the promises again on 57363067, with five nodes. The suite and other testers kept the machine's load between 80 and 200, so **only 14 faults fitted**, and the waits say little.
+
+| Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
+|---|--:|---|--:|---|---|
+| The outside checker, 300 s | 573101 | 3: a node deaf at a commit, an old disk, the leader killed | 3,851 | All held, though one rule had nothing to judge | 10 s, **17.6 s** |
+| `weft faults --seconds 240 --guarded --chores --releases --backups --joins --storms 0.5` | 573202 | 3: cut-gateways, packet-loss, power-loss | 4,898 | All 22 kept | 5.9 s, **36.6 s** |
+| `weft faults --seconds 180 --chores --releases --storms 0.3`, with kinds of drain, recovery and loss | 573303 | 8: wiped-disk 3, drain 2, recover, recover-behind, forgotten | 4,581 | All 22 kept | **39 s, 61.5 s** |
+
+These too were seen, and have no test:
+
+- If a REST service applies a commit and then answers 429, which means a refusal, the commit is repeated and the table can be destroyed.
+- A view that a service closes to Weft's keys fails the listings of columns and comments.
+- An owner is refused his batches if his view remains but its table has been dropped.
+- A table that was built again with its columns in another order changed which of its tied rows a source took. All scans still agreed.
+- A lambda in an argument of a table function gives an internal error.
+
+The suite passed on 57363067 in a fresh clone with an empty Maven cache, under that same load, in 34 minutes: 2,626 passed, and 27 were skipped for known bugs.

@@ -5,21 +5,22 @@ After ad0d0f4c we added no feature and did no work on speed. An outside check ha
 
 | Class | Fixed | Open |
 |---|--:|--:|
-| Confirmed data lost | 77 | 4 |
-| A wrong answer | 125 | 3 |
-| A security hole | 24 | 0 |
+| Confirmed data lost | 83 | 5 |
+| A wrong answer | 135 | 2 |
+| A security hole | 33 | 1 |
 | A node that ends, or grows without a bound | 26 | 0 |
-| Something that never ends | 42 | 3 |
-| Any other broken promise | 132 | 18 |
-| **All** | **426** | **28** |
+| Something that never ends | 44 | 3 |
+| Any other broken promise | 151 | 17 |
+| **All** | **472** | **28** |
 
 Each fix has a test, and someone who did not write it has looked for a way to break it, though often only by reading. Some thirty files say that a test of theirs was not run without the fix.
 
 ## The search had not run dry
 
-Every fresh search found something, the last one too. In the last two hours, testers and the suite found about fifty bugs, and among them was a plain `DELETE` that took the wrong rows of an Iceberg table.
-All but three of those are fixed, but **there are surely more.** They lay mostly in what we take from Trino and Iceberg, and needed no fault. Of these parts, attached catalogs are the least explored: the last testers tried neither S3 nor a catalog service.
-In the same time no kill, pause, cut or lost disk cost confirmed data that the promises cover, and three kinds of answer were silently short around a fault. Those are fixed too.
+Every fresh search found something, the last one too, so **there are surely more.** The last testers, and those who then attacked the fixes, found over forty bugs in two hours, and all but three are fixed.
+Most needed no fault. Five lost data, all through a catalog service, which nobody had tested before; Glue has still met only a stand-in, and a Hive metastore nothing at all. Of the wrong answers, the worst was [a source whose scans broke ties differently](bugs/scans-of-a-source-broke-ties-differently.md).
+Five of the last fixes each caused a new fault, which a second tester found and we mended. The rights to a model's source gave way three times in a row, and [one hole there is open](bugs/revoked-owner-reads-keys-after-one-more-run.md).
+In the same time, no kill, pause, cut or lost disk on real processes cost a confirmed row or version of Weft's own.
 
 ## What can still lose data or give a wrong answer
 
@@ -28,20 +29,22 @@ In the same time no kill, pause, cut or lost disk cost confirmed data that the p
 | [A gateway that is resumed from a snapshot of its memory](bugs/gateway-resumed-from-memory-forgets-commits.md) | The gateways cannot tell it from a pause. A worker that saw the change shows it up; a narrower gap is possible, and was not built |
 | [A recovery from an old or damaged disk](bugs/recovery-from-an-old-disk-names-deleted-files.md) | To be ready for it, no file could ever be deleted. A recovery now prefers a whole catalog |
 | [Disks that were replaced in turn, and return together](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md) | The only copies are then on folders that no node runs. The cluster names those, and takes the files back from any one |
-| [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed for a drop, and where the catalog lists that table. Otherwise a search for orphans cannot know |
+| [Another table's data in an Iceberg table's folder](bugs/lodger-outside-the-catalog-is-not-seen.md) | Fixed for a drop, and wherever the catalog lists that table. Otherwise a search for orphans cannot tell its files from those of a failed write |
+| [Copies that all go bad just after a drain has checked them](bugs/drain-trusts-copies-that-went-bad-after-their-check.md) | Any check can be followed by such faults. It takes two if the drain leaves two machines, and was seen once in 10,000 simulated schedules |
 | [CSV without a header](bugs/csv-cannot-show-that-it-has-a-header.md) | The same bytes can mean either. The doubt was narrowed to first rows of plain words |
 | [A service's table that is attached by its folder](bugs/folder-shows-a-version-that-its-service-never-committed.md) | The folder does not show whether its last version was committed. The only cure is to refuse all such tables |
-| [A listing of all columns beside an unreadable Iceberg table](bugs/columns-of-a-schema-leave-out-an-unreadable-table.md) | Fixed for a listing that names the table. **A fix for the rest is left to try,** but one damaged table would then stop every tool's listing |
 
-The other 21 cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
+For none of these do we know a complete fix, short of taking a feature away.
+
+Besides them and the hole, 20 bugs cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
 One is an outside reproduction that we left on purpose: [a gateway that restarts while another is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md) waits, since it might have an old disk.
 
 A fix does not repair what its bug had already stored. [The page on upgrading](../docs/upgrading.md) says which tables to check, and which models to create again.
 
 ## What the fixes cost
 
-The main benchmark became 12% slower, and the analysts' job 15%; we have not found out why, and did not measure again after the last fixes. Stored data and the protocols have new versions, so all nodes upgrade together, and there is no way back but a backup.
-Several states that used to go on and risk data now stop and wait for an operator. [The same page](../docs/upgrading.md#what-the-fixes-cost) lists every cost.
+The main benchmark became 8 to 12% slower in two measurements, and the analysts' job 15% in one; we have not found out why. Stored data and the protocols have new versions, so all nodes upgrade together, and there is no way back but a backup.
+Several states that used to go on and risk data now stop and wait for an operator. A commit to an attached catalog that gets no answer keeps its user from settling for 15 minutes, and a drop through a catalog service reads the description of all its tables. [The same page](../docs/upgrading.md#what-the-fixes-cost) lists every cost.
 
 ## What was never shown
 
