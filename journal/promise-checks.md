@@ -277,7 +277,7 @@ P10 to P12, P98 and P115 were not checked, and six promises only in part. These 
 
 ### After those fixes
 
-Further testers each read some of the fixes and tried to break them on real processes, and each bug's file says what they tried. They found five faults that the fixes had caused, and twelve that they had missed. All are fixed but [one](bugs/revoked-owner-reads-keys-after-one-more-run.md).
+Further testers each read some of the fixes and tried to break them on real processes, and each bug's file says what they tried. They found five faults that the fixes had caused, and thirteen that they had missed. All are fixed but two, which are [one open bug](bugs/revoked-owner-reads-keys-after-one-more-run.md).
 Another checked the promises again on 57363067, with five nodes. The suite and other testers kept the machine's load between 80 and 200, so **only 14 faults fitted**, and the waits say little.
 
 | Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
@@ -295,3 +295,4 @@ These too were seen, and have no test:
 - A lambda in an argument of a table function gives an internal error.
 
 The suite passed on 57363067 in a fresh clone with an empty Maven cache, under that same load, in 34 minutes: 2,626 passed, and 27 were skipped for known bugs.
+All 162 reproductions ran once on 57fa3946, 13 at a time; only the last change to the rights to a source came later. 161 held, none was undecided, and [H4](bugs/restart-with-a-gateway-down-stops-the-catalog.md) is broken.

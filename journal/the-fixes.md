@@ -17,9 +17,9 @@ Each fix has a test, and someone who did not write it has looked for a way to br
 
 ## The search had not run dry
 
-Every fresh search found something, the last one too, so **there are surely more.** The last testers, and those who then attacked the fixes, found over forty bugs in two hours, and all but two are fixed.
+Every fresh search found something, the last one too, so **there are surely more.** The last testers, and those who then attacked the fixes, found over forty bugs in two hours, and two of them are still open.
 Most needed no fault. Five lost data, all through a catalog service, which nobody had tested before; Glue has still met only a stand-in, and a Hive metastore nothing at all. Of the wrong answers, the worst was [a source whose scans broke ties differently](bugs/scans-of-a-source-broke-ties-differently.md).
-Five of the last fixes each caused a new fault, which a second tester found and we mended. The rights to a model's source gave way three times in a row, and [one hole there is open](bugs/revoked-owner-reads-keys-after-one-more-run.md).
+Five of the last fixes each caused a new fault, which a second tester found and we mended. The rights to a model's source gave way to four testers in a row, and [one hole there is open](bugs/revoked-owner-reads-keys-after-one-more-run.md).
 In the same time, no kill, pause, cut or lost disk on real processes cost a confirmed row or version of Weft's own.
 
 ## What can still lose data or give a wrong answer

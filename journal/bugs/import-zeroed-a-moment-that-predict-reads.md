@@ -11,7 +11,7 @@
 
 **Cause.** Files leave out the optimizer's state, and an import sets it to zero. The import compared only the steps that score the two versions, which were equal.
 
-**Fix.** If the file names a version after 0, and `PREDICT` reads the optimizer's state, the import is refused. The test was not run without the fix; the tester's script was. The moment of a keyed table is refused by the same check, but was not tried.
+**Fix.** If the file names a version after 0, and `PREDICT` reads the optimizer's state, the import is refused. The test fails on the code before the fix. The moment of a keyed table is refused by the same check, but was not tried.
 
 **Cost.** Such a model can be copied only by `CLONE` or a backup. To start from its weights all the same, remove `weft.version` from the file.
 

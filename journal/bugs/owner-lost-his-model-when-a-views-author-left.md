@@ -13,4 +13,6 @@
 
 **Fix.** The rights to a frozen table are asked of the user alone, and not of the owners of other users' views.
 
-**Cost.** None.
+**Cost.** A grant on a view keeps old runs open even if the view itself has closed with its author's rights. That is counted with [the open bug](revoked-owner-reads-keys-after-one-more-run.md).
+
+**Second look.** A view's reader kept his inputs, batches and export after another administrator took the view over and its former author lost the role or was dropped, also in a transaction that had begun before, and a `REVOKE` on the view still closed them. If nobody takes the view over, it closes, and so do the model's keys and batches; but an owner who read it through a view of his own got them back by replacing his own view, until his grant on the closed view was revoked. That was possible before these fixes too, and by reading, this fix reopened it.

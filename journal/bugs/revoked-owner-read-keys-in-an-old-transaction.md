@@ -14,3 +14,5 @@
 **Fix.** A frozen query is always judged by the current rights.
 
 **Cost.** None.
+
+**Second look.** An old transaction was refused the inputs and a batch after a `REVOKE` once the owner had replaced his view and dropped the model, and after an administrator had lost the role and replaced both view and model. Honest transactions kept both while rows were inserted, the model was trained or replaced, a role gave way to a direct grant, or the owner's own schema was dropped.

@@ -9,6 +9,7 @@
 - **Known issue:** If a model reads a table through a view of its owner's, and he loses his right to the table, he can change that view and then see the categories and embedded ids that the model took from the table earlier. When you revoke such a right, drop the model too.
 
 **How it showed.** After the `REVOKE` he replaced his own view, kept only one version, and trained for one iteration. The 200 keys of the closed table, the inputs and the encoding were then open to him. He had been allowed to see them all before, and no row is read anew.
+He needs no further run if he read the table through another's view, which has closed with its author's rights while his grant on it stays. He can then list his old batches too, until that grant is revoked. The test shows only the first way.
 
 **Cause.** Only the runs of kept versions record which tables they read. The encoding and the keys outlast them.
 
