@@ -3,6 +3,7 @@ package dev.weft.training.job.records;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -15,6 +16,7 @@ import java.util.OptionalLong;
  *
  * @param attempt only work of this attempt can be committed; the stored record calls it {@code epoch}
  * @param recipe until the job ends
+ * @param counts of its source, from the commit of its first iteration
  */
 public record Job(
         long id,
@@ -22,7 +24,11 @@ public record Job(
         @JsonProperty("epoch") long attempt,
         boolean stopping,
         Optional<TrainingRecipe> recipe,
-        Optional<Ending> ending) {
+        Optional<Ending> ending,
+        Optional<RowCounts> counts) {
+    /** Ended jobs stay in the catalog, so of a very wide source only the worst columns are kept. */
+    private static final int COUNTS_CHARS_MAX = 4096;
+
     /**
      * The facts about a job that never change.
      *
@@ -98,21 +104,25 @@ public record Job(
     }
 
     Job inNextAttempt(Snapshot snapshot) {
-        return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending);
+        return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending, counts);
     }
 
     Job withOlderWorkAccepted() {
         TrainingRecipe older = recipe.orElseThrow();
         var accepted =
                 new TrainingRecipe(older.after(), older.model(), older.source().ofMendedEngine());
-        return new Job(id, terms, attempt, stopping, Optional.of(accepted), ending);
+        return new Job(id, terms, attempt, stopping, Optional.of(accepted), ending, counts);
     }
 
     Job askedToStop() {
-        return new Job(id, terms, attempt, true, recipe, ending);
+        return new Job(id, terms, attempt, true, recipe, ending, counts);
+    }
+
+    Job counted(RowCounts found) {
+        return new Job(id, terms, attempt, stopping, recipe, ending, Optional.of(found.shortenedTo(COUNTS_CHARS_MAX)));
     }
 
     Job ended(Ending how) {
-        return new Job(id, terms, attempt, stopping, Optional.empty(), Optional.of(how));
+        return new Job(id, terms, attempt, stopping, Optional.empty(), Optional.of(how), counts);
     }
 }

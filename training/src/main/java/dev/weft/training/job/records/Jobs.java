@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.Lease;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -94,6 +95,7 @@ public final class Jobs {
                 0,
                 false,
                 Optional.of(new TrainingRecipe(start, model, source)),
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -158,12 +160,21 @@ public final class Jobs {
      * members since the version's files were synced.
      */
     public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
-        TrainingRecipe recipe = current(snapshot, run).recipe().orElseThrow();
+        return commit(snapshot, run, parent, version, lease, Optional.empty());
+    }
+
+    /** @param counts of the job's source, if it has been scanned. Any scan finds the same, so the first are kept */
+    public static Transaction commit(
+            Snapshot snapshot, RunId run, long parent, Version version, Lease lease, Optional<RowCounts> counts) {
+        Job job = current(snapshot, run);
+        TrainingRecipe recipe = job.recipe().orElseThrow();
         long latest = Versions.latestNumber(snapshot, recipe.model());
         if (latest != parent || version.number() <= parent) {
             throw new FencedException("Version %d does not follow version %d".formatted(version.number(), latest));
         }
-        return new VersionEdit(guarded(snapshot, run, version, lease), recipe.model())
+        Transaction.Builder transaction = guarded(snapshot, run, version, lease);
+        counts.filter(_ -> job.counts().isEmpty()).ifPresent(found -> put(transaction, job.counted(found)));
+        return new VersionEdit(transaction, recipe.model())
                 .append(recipe, version)
                 .apply()
                 .build();

@@ -1,0 +1,116 @@
+package dev.weft.training.encoding;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the {@link RowCounts} of pages of rows. It is not thread-safe.
+ *
+ * <p>A value is unknown if it is NULL or no finite number, a category that has no input of its own, or a bag of only
+ * such terms. Vectors are not looked at, since a scan does not read most of them.
+ */
+public final class RowCounter {
+    /** Counts the unknown values of one feature, among some rows. */
+    private interface Unknowns {
+        long among(Cells cells, int[] rows);
+    }
+
+    private record Column(String name, int position, Unknowns unknowns) {}
+
+    private final Optional<LabelEncoder> labels;
+    private final List<Column> features;
+    private final long[] unknownValues;
+    private long rows;
+    private long unlabelled;
+    private long unknownLabels;
+
+    public RowCounter(Encoding encoding, List<SourceColumn> columns) {
+        labels = encoding.target().map(target -> new LabelEncoder(target, columns));
+        features = encoding.features().stream()
+                .map(feature -> new Column(
+                        feature.column(), SourceColumn.positionOf(feature.column(), columns), unknownsOf(feature)))
+                .toList();
+        unknownValues = new long[features.size()];
+    }
+
+    public void add(RowPage page) {
+        rows += page.size();
+        labels.ifPresent(encoder -> addLabels(encoder, page));
+        int[] all = IntStream.range(0, page.size()).toArray();
+        for (int index = 0; index < unknownValues.length; index++) {
+            Column feature = features.get(index);
+            unknownValues[index] += feature.unknowns().among(page.column(feature.position()), all);
+        }
+    }
+
+    public RowCounts counts() {
+        SortedMap<String, Long> byName = new TreeMap<>();
+        for (int index = 0; index < unknownValues.length; index++) {
+            if (unknownValues[index] > 0) {
+                byName.put(features.get(index).name(), unknownValues[index]);
+            }
+        }
+        return new RowCounts(rows, unlabelled, unknownLabels, byName);
+    }
+
+    private void addLabels(LabelEncoder encoder, RowPage page) {
+        for (int row = 0; row < page.size(); row++) {
+            double label = encoder.actual(page, row);
+            unlabelled += Double.isNaN(label) ? 1 : 0;
+            unknownLabels += label == LabelEncoder.UNKNOWN_CLASS ? 1 : 0;
+        }
+    }
+
+    private static Unknowns unknownsOf(Feature feature) {
+        return switch (feature) {
+            case Feature.Numeric _, Feature.Moment _ -> RowCounter::missingNumbers;
+            case Feature.Category category -> unknownCategories(new HashSet<>(category.values()));
+            case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
+            case Feature.Embedded _ -> (cells, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
+            case Feature.Vector _ -> (_, _) -> 0;
+        };
+    }
+
+    private static long missingNumbers(Cells cells, int[] rows) {
+        double[] numbers = new double[rows.length];
+        cells.numbers(numbers);
+        long missing = 0;
+        for (double number : numbers) {
+            missing += Double.isFinite(number) ? 0 : 1;
+        }
+        return missing;
+    }
+
+    private static Unknowns unknownCategories(Set<String> known) {
+        return (cells, rows) -> {
+            long[] found = {0};
+            cells.countTexts(rows, (text, count) -> found[0] += known.contains(text) ? count : 0);
+            return rows.length - found[0];
+        };
+    }
+
+    private static Unknowns unknownBags(Set<String> known) {
+        return (cells, rows) -> count(rows, row -> cells.isNull(row) || hasOnlyOthers(cells, row, known));
+    }
+
+    private static boolean hasOnlyOthers(Cells bags, int row, Set<String> known) {
+        boolean[] hasTerms = {false};
+        boolean[] hasKnown = {false};
+        bags.terms(row, (term, _) -> {
+            hasTerms[0] = true;
+            hasKnown[0] = hasKnown[0] || known.contains(term);
+        });
+        return hasTerms[0] && !hasKnown[0];
+    }
+
+    private static long count(int[] rows, IntPredicate test) {
+        return Arrays.stream(rows).filter(test).count();
+    }
+}

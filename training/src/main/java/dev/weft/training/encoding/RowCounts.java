@@ -1,0 +1,69 @@
+package dev.weft.training.encoding;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * How well some rows fit an encoding. The counts of any parts of a source add up to the same whole.
+ *
+ * @param rows all of them, whether they can be used or not
+ * @param unlabelled those whose label is NULL
+ * @param unknownLabels those of a class that the model lacks
+ * @param unknownValues by feature, the rows in which it tells the model nothing. Features without such rows are left out
+ */
+public record RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {
+    public static final RowCounts NONE = new RowCounts(0, 0, 0, new TreeMap<>());
+
+    /** What a column takes as JSON, beside its name. */
+    private static final int COLUMN_CHARS = 16;
+
+    public RowCounts {
+        unknownValues = Collections.unmodifiableSortedMap(new TreeMap<>(unknownValues));
+    }
+
+    public RowCounts plus(RowCounts other) {
+        SortedMap<String, Long> sums = new TreeMap<>(unknownValues);
+        other.unknownValues.forEach((column, count) -> sums.merge(column, count, Long::sum));
+        return new RowCounts(
+                rows + other.rows, unlabelled + other.unlabelled, unknownLabels + other.unknownLabels, sums);
+    }
+
+    /** The rows that training cannot learn from. */
+    public long skipped() {
+        return unlabelled + unknownLabels;
+    }
+
+    public double shareOf(long some) {
+        return rows == 0 ? 0 : (double) some / rows;
+    }
+
+    /** The share of the rows in which each feature is unknown, the largest first. */
+    public Map<String, Double> unknownShares() {
+        Map<String, Double> shares = new LinkedHashMap<>();
+        worstFirst().forEach(column -> shares.put(column.getKey(), shareOf(column.getValue())));
+        return shares;
+    }
+
+    /** These counts with only the columns that are most often unknown, as many as fit a text of about this length. */
+    public RowCounts shortenedTo(int chars) {
+        SortedMap<String, Long> kept = new TreeMap<>();
+        int left = chars;
+        for (Map.Entry<String, Long> column : worstFirst()) {
+            left -= column.getKey().length() + COLUMN_CHARS;
+            if (left >= 0) {
+                kept.put(column.getKey(), column.getValue());
+            }
+        }
+        return new RowCounts(rows, unlabelled, unknownLabels, kept);
+    }
+
+    private List<Map.Entry<String, Long>> worstFirst() {
+        return unknownValues.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .toList();
+    }
+}
