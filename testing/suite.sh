@@ -1,4 +1,4 @@
-# Sourced by ./weft test, whose $root, $build, maven, build_if_stale and fail it uses.
+# Sourced by ./weft test, whose $root, $build, maven, build_if_stale and fail it uses, as it does checks/checks.sh.
 #
 # Maven tests a module only after all that it depends on, and skips it if one of those fails. So everything is compiled
 # once, and the suite then runs as independent parts, each a Maven run with a log of its own, several at a time.
@@ -37,12 +37,7 @@ install_tools_for() {
         needs_npm=1
         command -v npm >/dev/null || missing+=(npm)
     fi
-    if [ ${#missing[@]} != 0 ]; then
-        [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
-            fail "the tests need some Debian packages. Install them with: sudo apt-get install ${missing[*]}"
-        echo "weft: installing the Debian packages that the tests need: ${missing[*]}" >&2
-        apt-get install -qy "${missing[@]}" || { apt-get update -q && apt-get install -qy "${missing[@]}"; }
-    fi
+    install_packages "${missing[@]}"
     if grep -q 'S3Server' "$@" && [ ! -d "$root/testing/acceptance/src/test/s3proxy/target/dependency" ]; then
         maven -q -f testing/acceptance/src/test/s3proxy org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
     fi
@@ -72,22 +67,28 @@ parts_at_once() {
     echo $((parts < 1 ? 1 : parts > 10 ? 10 : parts))
 }
 
-# Runs Maven in the background, as soon as fewer than $width parts are running.
-# Surefire deletes its temporary folder when a run ends. Parts that test the same module must therefore not share one, or the part that
-# ends takes away the files from which another is just starting its JVM.
-start_part() {
+# Runs a command in the background, as soon as fewer than $width parts are running.
+start_command() {
     local name=$1
     shift
     while (($(parts_running) >= width)); do sleep 1; done
     touch "$logs/$name.running"
     (
-        local began=$SECONDS verdict=ok maven_launcher=
-        # Linux shares the processors among sessions, and each node has one. So a part whose clusters live in its own JVM needs one too.
-        [[ $* == *testing/acceptance* ]] || ! command -v setsid >/dev/null || maven_launcher='setsid -w'
-        maven --no-transfer-progress "-DtempDir=surefire-$name" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
+        local began=$SECONDS verdict=ok
+        "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
         printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
         rm "$logs/$name.running"
     ) &
+}
+
+# Surefire deletes its temporary folder when a run ends. Parts that test the same module must therefore not share one, or the part that
+# ends takes away the files from which another is just starting its JVM.
+start_part() {
+    local name=$1 maven_launcher=
+    shift
+    # Linux shares the processors among sessions, and each node has one. So a part whose clusters live in its own JVM needs one too.
+    [[ $* == *testing/acceptance* ]] || ! command -v setsid >/dev/null || maven_launcher='setsid -w'
+    start_command "$name" maven --no-transfer-progress "-DtempDir=surefire-$name" "$@"
 }
 
 # Goes by files, because the id of a part that has ended may soon be another process's.
@@ -124,6 +125,7 @@ start_all_parts() {
     for part in $(printf '%s\n' "${long_parts[@]}" "${!classes[@]}" | awk '!seen[$0]++'); do
         start_tests "$part" "${classes[$part]#,}" -pl "${modules[$part]}" -am
     done
+    start_command checks run_checks
     start_part format spotless:check
 }
 
@@ -201,6 +203,7 @@ compile_tests() {
 start_everything() {
     # A part with a cluster keeps about three cores and 8 GB busy.
     width=${WEFT_TEST_PARTS:-$(parts_at_once 3 8)}
+    install_checks
     compile_tests
     start_all_parts
 }
