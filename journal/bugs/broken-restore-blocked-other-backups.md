@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** E31, which holds now
-- **Test:** `RestoreRulesTest.anyBackupCanFollowARestoreThatBrokeOff`, `RestoreRulesTest.whatAnEarlierReleaseLeftOfABrokenRestoreGoes`
+- **Test:** `RestoreRulesTest.anyBackupCanFollowARestoreThatBrokeOff`, `MigrationTest.whatABrokenRestoreLeftInAnEmptyClusterGoes`
 
 **How it showed.** Even with everything dropped, a newer backup was told that the cluster was not empty.
 

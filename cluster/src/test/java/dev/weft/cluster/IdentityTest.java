@@ -77,17 +77,17 @@ final class IdentityTest {
         Files.deleteIfExists(spare);
 
         opensAsBefore();
-        assertThat(first).content().contains("\"format\":2");
+        assertThat(first).content().contains("\"format\":3");
     }
 
     @Test
     void aNewerFormatInEitherCopyIsNotTakenForDamage() throws IOException {
         for (Path copy : List.of(first, spare)) {
             String sound = Files.readString(copy);
-            Files.writeString(copy, "{\"format\":3,\"nodeId\":{}}");
+            Files.writeString(copy, "{\"format\":4,\"nodeId\":{}}");
 
-            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 3");
-            assertThat(copy).hasContent("{\"format\":3,\"nodeId\":{}}");
+            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 4");
+            assertThat(copy).hasContent("{\"format\":4,\"nodeId\":{}}");
             Files.writeString(copy, sound);
         }
     }

@@ -3,10 +3,11 @@ package dev.weft.cluster.base;
 /**
  * The format of a node's folder and of a backup. The number must rise whenever something is stored that the release
  * before would misread or drop, which includes a new field of a record: unknown fields are ignored.
+ * Older records reach this format by a {@code Migration}.
  */
 public final class DataFormat {
     /** What this release writes. */
-    public static final int CURRENT = 2;
+    public static final int CURRENT = 3;
 
     private static final int OLDEST = 1;
 

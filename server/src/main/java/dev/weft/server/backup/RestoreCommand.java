@@ -65,7 +65,8 @@ public final class RestoreCommand implements Callable<Integer> {
             for (FileRef root : index.listing().roots()) {
                 sendTree(root);
             }
-            transfer.put("listing", json(index.listing().renamed(rewriter)), String.class);
+            transfer.put(
+                    "listing?format=" + index.format(), json(index.listing().renamed(rewriter)), String.class);
         }
 
         private void sendFile(FileRef file) throws IOException {

@@ -22,7 +22,6 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
 import dev.weft.sql.tables.audit.AuditLog;
 import dev.weft.sql.tables.catalog.CatalogQuota;
-import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
@@ -52,12 +51,14 @@ final class Node implements AutoCloseable {
             StoreNode.checkHasNoCopies(settings.directory());
         }
         cluster = own(ClusterNode.start(settings));
+        if (cluster.self().gateway()) {
+            Upgrade.complete(cluster.catalog());
+        }
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
         ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
         var audit = own(new AuditLog(cluster, settings.directory()));
         var access = new Access(cluster.catalog(), listenerSettings.passwords(), audit);
-        own(new SchemaRepair(cluster.catalog()));
         List<Extension> extensions = new ArrayList<>();
         extensions.add(new AccessExtension(cluster.catalog(), access));
         extensions.add(new NodesExtension(
@@ -83,7 +84,7 @@ final class Node implements AutoCloseable {
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
-        extensions.add(own(new BackupExtension(cluster, store, access)));
+        extensions.add(own(new BackupExtension(cluster, store, access, Upgrade.MIGRATION)));
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
         SqlEngine engine = own(SqlEngine.start(

@@ -45,7 +45,7 @@ final class StartingTest {
 
         assertThat(node.exitCode()).isOne();
         assertThat(node.err())
-                .endsWith("it has format 9, and this release reads formats 1 to 2; nothing in it was changed\n");
+                .endsWith("it has format 9, and this release reads formats 1 to 3; nothing in it was changed\n");
         assertThat(identity).hasContent("{\"format\": 9}");
         assertThat(dir.resolve("node/logs/node.log"))
                 .content()
@@ -90,7 +90,7 @@ final class StartingTest {
         try (var gateway = new ServerSocket(ports.first() + 200, 8, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> greetAsVersion(9, gateway));
             assertThat(node("port = " + (ports.first() + 1)).err())
-                    .contains("it speaks protocol version 9, and this node 5");
+                    .contains("it speaks protocol version 9, and this node 6");
         }
     }
 
@@ -115,7 +115,7 @@ final class StartingTest {
             index.write("{\"format\": 9, \"listing\": 42}".getBytes(UTF_8));
         }
         assertThat(Distribution.weft("restore", dir.toString()).err())
-                .isEqualTo("weft: the backup in " + dir + " has format 9, and this release reads formats 1 to 2\n");
+                .isEqualTo("weft: the backup in " + dir + " has format 9, and this release reads formats 1 to 3\n");
     }
 
     @Test

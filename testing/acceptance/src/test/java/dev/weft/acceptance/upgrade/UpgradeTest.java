@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  * reached. {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
-    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c");
+    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73");
 
     @TempDir
     private Path folder;
@@ -72,8 +72,9 @@ final class UpgradeTest {
             try (Sql admin = Sql.connect(cluster.jdbcUrl(0), "admin")) {
                 assertThat(admin.rows("SHOW GRANTS ON TABLE shop.takings").toString())
                         .contains("analysts");
-                assertThat(admin.column(
-                                "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models"))
+                assertThat(
+                                admin.column(
+                                        "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models WHERE model <> 'withheld'"))
                         .as("the latest version of an old model is its first published one")
                         .containsExactly(true);
                 showCreateReproduces(admin, "classifier", 30);
@@ -90,6 +91,7 @@ final class UpgradeTest {
 
     /** The statement must spell out whatever the stored model does differently from today's defaults. */
     private static void showCreateReproduces(Sql sql, String model, int version) {
+        sql.execute("TRAIN MODEL %s TO VERSION %d".formatted(model, version));
         String statement = (String) sql.value("SHOW CREATE MODEL " + model);
         sql.execute(statement.replaceFirst("CREATE MODEL " + model, "$0_again"));
         sql.execute("TRAIN MODEL %s_again TO VERSION %d".formatted(model, version));

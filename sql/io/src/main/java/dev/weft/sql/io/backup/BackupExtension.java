@@ -2,6 +2,7 @@ package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
@@ -13,8 +14,9 @@ public final class BackupExtension implements Extension, AutoCloseable {
     private final List<OpenTransfers<?>> services;
     private final BackgroundLoop janitor;
 
-    public BackupExtension(ClusterNode cluster, Store store, Access access) {
-        services = List.of(new Backups(cluster.clusterId(), store, access), new Restores(cluster, store, access));
+    public BackupExtension(ClusterNode cluster, Store store, Access access, Migration migration) {
+        services = List.of(
+                new Backups(cluster.clusterId(), store, access), new Restores(cluster, store, access, migration));
         janitor = BackgroundLoop.start(
                 "backup-janitor",
                 () -> OpenTransfers.IDLE_MAX.dividedBy(4),

@@ -18,10 +18,10 @@ import java.util.UUID;
  * silent. Answers are JSON, unless they are a file's bytes.
  *
  * <pre>
- * POST   /weft/NAME/v2          begins one, and returns its id
- * GET    /weft/NAME/v2/ID       keeps it from expiring
- * DELETE /weft/NAME/v2/ID       ends it
- * ...    /weft/NAME/v2/ID/STEP  see the subclasses
+ * POST   /weft/NAME/v3          begins one, and returns its id
+ * GET    /weft/NAME/v3/ID       keeps it from expiring
+ * DELETE /weft/NAME/v3/ID       ends it
+ * ...    /weft/NAME/v3/ID/STEP  see the subclasses
  * </pre>
  */
 public abstract sealed class OpenTransfers<H extends AutoCloseable> implements WebService permits Backups, Restores {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
@@ -28,13 +27,10 @@ final class RestoreRules {
     private static final String STAGING = PREFIX + "staging";
     private static final String STAGED = Transaction.STAGED_PREFIX;
 
-    /** Earlier releases restored in several visible steps, and left this mark if they broke off. */
-    private static final String PARTLY_RESTORED = PREFIX + "origin";
-
     private static final List<String> NAMED = List.of("schema/", "table/", Models.PREFIX);
 
     /** What an empty cluster may have of its own, and what gives way to the backup's: users, grants and attached catalogs. */
-    private static final List<String> REPLACED = List.of("account/", "rights/", "attached/");
+    static final List<String> REPLACED = List.of("account/", "rights/", "attached/");
 
     /** The size of one batch of records. A transaction may take 1 MB, and adds to each key. */
     private static final int BATCH_BYTES = 256 << 10;
@@ -44,13 +40,22 @@ final class RestoreRules {
 
     private RestoreRules() {}
 
-    static void install(Catalog catalog, Lease lease, BackupListing listing) {
+    /** A backup's records as another cluster must hold them. */
+    static List<Put> adapted(BackupListing listing) {
+        return listing.records().stream()
+                .filter(record -> !BackupListing.isOfTheCluster(record.key()))
+                .map(record -> Rights.restored(record, listing.revision()))
+                .map(Accounts::restored)
+                .toList();
+    }
+
+    static void install(Catalog catalog, Lease lease, List<Put> records) {
         var staging = new Staging(UUID.randomUUID().toString(), lease.key());
         catalog.update(snapshot -> lease.guard(requireEmpty(Transaction.on(snapshot)))
                 .deleteUnder(STAGED)
                 .put(STAGING, staging)
                 .build());
-        for (List<Put> batch : batches(listing)) {
+        for (List<Put> batch : batches(records)) {
             proceed(catalog, lease, staging, change -> {
                 batch.forEach(record -> change.put(STAGED + record.key(), new RawValue(record.json()), record.roots()));
                 return change;
@@ -70,12 +75,16 @@ final class RestoreRules {
     }
 
     static Transaction.Builder requireEmpty(Transaction.Builder change) {
-        if (NAMED.stream().anyMatch(prefix -> change.snapshot().last(prefix).isPresent())) {
+        if (!isEmpty(change.snapshot())) {
             throw new ClusterException(
                     "A backup can be restored only into a cluster with no schemas, tables or models");
         }
         NAMED.forEach(change::requireUnchangedUnder);
         return change;
+    }
+
+    static boolean isEmpty(Snapshot snapshot) {
+        return NAMED.stream().allMatch(prefix -> snapshot.last(prefix).isEmpty());
     }
 
     private static boolean isAbandoned(Snapshot snapshot) {
@@ -97,23 +106,10 @@ final class RestoreRules {
 
     private static Transaction.Builder reveal(Transaction.Builder change) {
         REPLACED.forEach(change::deleteUnder);
-        if (change.snapshot().get(PARTLY_RESTORED).isPresent()) {
-            change.snapshot().scan("").stream()
-                    .map(Entry::key)
-                    .filter(key -> !BackupListing.isOfTheCluster(key) && key.contains("/"))
-                    .map(key -> key.substring(0, key.indexOf('/') + 1))
-                    .distinct()
-                    .forEach(change::deleteUnder);
-        }
-        return change.moveUnder(STAGED, "").delete(STAGING).delete(PARTLY_RESTORED);
+        return change.moveUnder(STAGED, "").delete(STAGING);
     }
 
-    private static List<List<Put>> batches(BackupListing listing) {
-        List<Put> records = listing.records().stream()
-                .filter(record -> !BackupListing.isOfTheCluster(record.key()))
-                .map(record -> Rights.restored(record, listing.revision()))
-                .map(Accounts::restored)
-                .toList();
+    private static List<List<Put>> batches(List<Put> records) {
         List<List<Put>> batches = new ArrayList<>();
         int bytes = 0;
         for (Put record : records) {

@@ -3,6 +3,7 @@ package dev.weft.sql.io.backup;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.tables.access.Access;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Takes a backup in, under one lease: each {@code file?copies=} and {@code manifest?copies=}, which get new references,
- * and last the {@code listing} that names them.
+ * and last the {@code listing?format=} that names them.
  */
 final class Restores extends OpenTransfers<Restores.Restore> {
     /** @param fewestCopies of any file that got fewer than it should have, for want of machines */
@@ -44,12 +45,14 @@ final class Restores extends OpenTransfers<Restores.Restore> {
     private final Catalog catalog;
     private final Membership membership;
     private final Store store;
+    private final Migration migration;
 
-    Restores(ClusterNode cluster, Store store, Access access) {
+    Restores(ClusterNode cluster, Store store, Access access, Migration migration) {
         super(access);
         this.catalog = cluster.catalog();
         this.membership = cluster.membership();
         this.store = store;
+        this.migration = migration;
     }
 
     @Override
@@ -77,6 +80,7 @@ final class Restores extends OpenTransfers<Restores.Restore> {
                         lease,
                         read(request, BackupListing.class)
                                 .onAtMost(restore.fewestCopies().get()),
+                        Integer.parseInt(request.parameters().get("format")),
                         request.user()));
             default -> throw new IllegalArgumentException("A restore has no step '%s'".formatted(step));
         };
@@ -103,12 +107,12 @@ final class Restores extends OpenTransfers<Restores.Restore> {
                 .byKey(ThreadLocalRandom.current().nextLong());
     }
 
-    private String install(Lease lease, BackupListing listing, String user) {
+    private String install(Lease lease, BackupListing listing, int format, String user) {
         if (listing.hasVersions()) {
             // A version is committed only with a majority of all members, however it was made.
             membership.probeMajority(catalog.snapshot());
         }
-        RestoreRules.install(catalog, lease, listing);
+        RestoreRules.install(catalog, lease, migration.upToDate(format, RestoreRules.adapted(listing)));
         LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());
         return listing.summary();
     }

@@ -116,15 +116,6 @@ final class RestoreRulesTest {
     }
 
     @Test
-    void whatAnEarlierReleaseLeftOfABrokenRestoreGoes() {
-        put("restore/origin", "other@3");
-        put("version/orphan", "of a model that never arrived");
-        restore(tuesday, () -> {});
-        assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
-        assertThat(catalog.snapshot().scan("restore/")).isEmpty();
-    }
-
-    @Test
     void theClustersOwnUsersGrantsAndCatalogsGo() {
         List.of("account/tester", "rights/schema/main", "attached/trial").forEach(key -> put(key, "of the trial"));
         restore(tuesday, () -> {});
@@ -177,7 +168,7 @@ final class RestoreRulesTest {
                 throw e.getCause();
             }
         });
-        RestoreRules.install(watched, lease, listing);
+        RestoreRules.install(watched, lease, RestoreRules.adapted(listing));
     }
 
     private Set<Put> contents() {

@@ -1,8 +1,5 @@
 package dev.weft.sql.tables.catalog;
 
-import dev.weft.cluster.base.BackgroundLoop;
-import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -10,44 +7,21 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.training.model.Models;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Mends the schemas that earlier releases renamed to a name with a capital. Such a schema's record and rights lie under the
- * name as it was typed, and its tables under the name in lower case. It keeps watching, since a restore can bring more.
+ * A step of the migration. Format 1 can hold a schema that was renamed to a name with a capital: its record and rights lie
+ * under the name as it was typed, and its tables under the name in lower case.
  */
-public final class SchemaRepair implements AutoCloseable {
+public final class SchemaRepair {
     private static final Logger LOG = Logger.get(SchemaRepair.class);
 
-    private final BackgroundLoop loop;
+    private SchemaRepair() {}
 
-    public SchemaRepair(Catalog catalog) {
-        loop = BackgroundLoop.start("schema-repair", () -> Duration.ofSeconds(1), () -> {
-            try {
-                if (catalog.isLeader()) {
-                    repairAll(catalog);
-                }
-            } catch (CatalogUnavailable _) {
-                // The next round, or the next leader, tries again.
-            }
-        });
-    }
-
-    static void repairAll(Catalog catalog) {
-        while (firstSplit(catalog.latest()).isPresent()) {
-            Snapshot before = catalog.update(snapshot -> {
-                Transaction.Builder change = Transaction.on(snapshot);
-                firstSplit(snapshot).ifPresent(split -> repair(change, split));
-                return change.build();
-            });
-            firstSplit(before)
-                    .ifPresent(split -> LOG.warn(
-                            "The schema that was renamed to '%s' is whole again, as '%s'",
-                            Tables.lastName(split), freeName(before, split)));
-        }
+    public static void mendNext(Transaction.Builder change) {
+        firstSplit(change.snapshot()).ifPresent(split -> repair(change, split));
     }
 
     private static Optional<Entry> firstSplit(Snapshot snapshot) {
@@ -64,6 +38,7 @@ public final class SchemaRepair implements AutoCloseable {
         Snapshot snapshot = change.snapshot();
         String typed = Tables.lastName(split);
         String name = freeName(snapshot, split);
+        LOG.warn("The schema that was renamed to '%s' becomes whole again, as '%s'", typed, name);
         Rights rights = Rights.of(snapshot, split.key());
         TableRules.createSchema(change, name, rights.owner().orElse(""));
         Rights.move(change, split.key(), Tables.schemaKey(name));
@@ -85,10 +60,5 @@ public final class SchemaRepair implements AutoCloseable {
                         && Models.find(snapshot, free).isEmpty())
                 .findFirst()
                 .orElseThrow();
-    }
-
-    @Override
-    public void close() {
-        loop.close();
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.sql.tables.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Privilege;
@@ -30,7 +31,7 @@ final class SchemaRepairTest {
 
     @Test
     void theSchemaJoinsItsTables() {
-        SchemaRepair.repairAll(catalog);
+        new Migration(List.of(SchemaRepair::mendNext)).bringUpToDate(catalog);
         assertThat(Tables.schemas(catalog.snapshot())).containsExactly("main", "payroll");
         assertIsAnns("payroll");
     }
@@ -39,7 +40,7 @@ final class SchemaRepairTest {
     void whoeverTookTheNameKeepsItButNotTheTables() {
         change(change -> TableRules.createSchema(change, "payroll", "eve"));
         change(change -> createView(change, "own", "eve"));
-        SchemaRepair.repairAll(catalog);
+        new Migration(List.of(SchemaRepair::mendNext)).bringUpToDate(catalog);
 
         assertThat(Tables.schemas(catalog.snapshot())).containsExactly("main", "payroll", "payroll_2");
         assertThat(Tables.relations(catalog.snapshot(), "payroll"))

@@ -1,0 +1,34 @@
+package dev.weft.server.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.weft.cluster.base.WaitLogger;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Migration;
+import dev.weft.sql.io.backup.BrokenRestore;
+import dev.weft.sql.tables.catalog.SchemaRepair;
+import java.time.Duration;
+import java.util.List;
+
+/** The steps that bring stored records to the current format, in their order. {@code UpgradeTest} tries them on each release's files. */
+final class Upgrade {
+    static final Migration MIGRATION = new Migration(List.of(BrokenRestore::discard, SchemaRepair::mendNext));
+
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+    private Upgrade() {}
+
+    /** Waits for a majority of the gateways for as long as that takes, as joining the cluster does. */
+    static void complete(Catalog catalog) {
+        var log = new WaitLogger();
+        while (true) {
+            try {
+                MIGRATION.bringUpToDate(catalog);
+                return;
+            } catch (CatalogUnavailable e) {
+                log.waiting("Waiting to bring the catalog to this release's format: " + e.getMessage());
+                Uninterruptibles.sleepUninterruptibly(RETRY_PAUSE);
+            }
+        }
+    }
+}
