@@ -70,9 +70,8 @@ public final class Weft {
                     return CommandLine.ExitCode.USAGE;
                 })
                 .setExecutionExceptionHandler((e, _, _) -> {
-                    // WEFT_DEBUG shows where a command failed, and gains nothing else. It is off so that the user reads
-                    // one line. Set it to report or to trace a bug. No journal entry covers it; the nearest document is
-                    // docs/commands.md.
+                    // WEFT_DEBUG shows where a command failed. It is off so that the user reads one line. Set it to
+                    // report or to trace a bug. See docs/commands.md.
                     if (System.getenv("WEFT_DEBUG") != null) {
                         e.printStackTrace(err);
                     }

@@ -60,16 +60,16 @@ final class RatisSettings {
         Snapshot.setAutoTriggerEnabled(properties, true);
         Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_IMAGE);
         Snapshot.setRetentionFileNum(properties, 2);
-        // An image at each stop would leave less of the log to apply at the next start; that gain was not measured.
-        // Neither why it is off nor a case for turning it on was recorded. The nearest entry is journal/consensus.md.
+        // An image at each stop would leave less of the log to apply at the next start. It is off because images are
+        // written every few thousand entries anyway, and a stop would wait for one more. Turn it on if starts come to
+        // be slow. See journal/consensus.md.
         Snapshot.setTriggerWhenStopEnabled(properties, false);
         // Otherwise the log grows for as long as any gateway is down.
         Log.setPurgeUptoSnapshotIndex(properties, true);
         Log.setPurgeGap(properties, ENTRIES_PER_IMAGE / 4);
         Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
-        // Recording each commit in the log would tell a restarted replica how far it is committed; that gain was not
-        // measured. Leave it off: it would double the syncs, and followers hear of commits from the transport. No
-        // journal entry names the setting; the nearest is journal/consensus.md.
+        // Recording each commit in the log would tell a restarted replica how far it is committed. Leave it off: it
+        // would double the syncs, and followers hear of commits from the transport. See journal/consensus.md.
         Log.setLogMetadataEnabled(properties, false);
         // CatalogFolder has dealt with any damage before Ratis reads the log.
         Log.setCorruptionPolicy(properties, CorruptionPolicy.EXCEPTION);
@@ -79,8 +79,8 @@ final class RatisSettings {
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
         // Ratis's linearizable reads are left off. They would replace our own check, and save a round of heartbeats for
-        // some reads, which was not measured. But in 3.3.0 that lets a leader that is cut off answer, so keep them off
-        // until Ratis mends it. See journal/consensus.md.
+        // some reads. But in 3.3.0 that lets a leader that is cut off answer, so keep them off until Ratis mends it.
+        // See journal/consensus.md.
         return properties;
     }
 

@@ -47,8 +47,7 @@ final class PlannerTest {
 
     /**
      * With -Dgolden.rewrite=true the files take the new plans. That saves editing by hand, and is off because the test
-     * then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
-     * covers it; the nearest document is CONTRIBUTING.md.
+     * then cannot fail. Use it after an intended change, and read the diff before committing it. See CONTRIBUTING.md.
      */
     @ParameterizedTest(name = "{0}")
     @CsvSource(

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Takes the model on the page {@code docs/life-of-a-train.md} through every form, and compares each with the block that
  * the page shows for it. With -Dgolden.rewrite=true the page takes the new output; check that its prose still holds.
- * That saves editing by hand after an intended change, and is off because the page then cannot be found wrong. No
- * journal entry covers it; see CONTRIBUTING.md.
+ * That saves editing by hand after an intended change, and is off because the page then cannot be found wrong. See
+ * CONTRIBUTING.md.
  */
 final class WalkthroughTest {
     private static final Path PAGE = Path.of("../../docs/life-of-a-train.md");

@@ -41,8 +41,7 @@ public final class DrainCommand implements Callable<Integer> {
 
     /**
      * This frees the terminal, and makes the drain no faster. It is off so that the command's end says that the node
-     * may go. Use it in a script that watches the drain by itself. No journal entry covers it; the nearest document is
-     * docs/commands.md.
+     * may go. Use it in a script that watches the drain by itself. See docs/commands.md.
      */
     @Option(names = "--no-wait", description = "Return at once; the drain goes on.")
     private boolean noWait;

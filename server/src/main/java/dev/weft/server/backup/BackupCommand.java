@@ -43,9 +43,8 @@ public final class BackupCommand implements Callable<Integer> {
     private Path root;
 
     /**
-     * This lets a folder be used again for another cluster, which is no gain in speed. It is off so that a nightly
-     * backup cannot wipe out the one that is about to be restored. Give it once the earlier backup is no longer needed.
-     * No journal entry covers it; the nearest document is docs/operating.md.
+     * This lets a folder be used again for another cluster. It is off so that a nightly backup cannot wipe out the one
+     * that is about to be restored. Give it once the earlier backup is no longer needed. See docs/operating.md.
      */
     @Option(names = "--replace", description = "Even if the earlier backup is of another cluster.")
     private boolean replace;

@@ -27,9 +27,8 @@ public final class DemoCommand implements Callable<Integer> {
     private boolean exit;
 
     /**
-     * The drill shows a job surviving the loss of a node, and gains nothing else. It is off for no recorded reason but
-     * that it trains the model a second time. Turn it on to see a recovery. No journal entry covers it; the nearest
-     * document is docs/commands.md.
+     * The drill shows a job surviving the loss of a node. It is off because it trains the model a second time. Turn it
+     * on to see a recovery. See docs/commands.md.
      */
     @Option(names = "--drill", description = "After the tour, train the model again and kill a node midway.")
     private boolean drill;

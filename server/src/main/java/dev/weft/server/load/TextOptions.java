@@ -25,8 +25,8 @@ final class TextOptions {
 
     /**
      * This loads the good rows of a file that has bad ones. It is off so that a load takes all rows or none, and
-     * finding the bad ones takes a pass of its own, whose time was not measured. Set it for a file with a few faults
-     * that you can mend later. See journal/loading-files.md.
+     * finding the bad ones takes a pass of its own. Set it for a file with a few faults that you can mend later. See
+     * journal/loading-files.md.
      */
     @Option(
             names = "--max-bad-rows",

@@ -79,8 +79,7 @@ public final class LocalCommand {
 
         /**
          * This saves the wait for the nodes, which was 16 to 29 s for five. It is off so that the next command finds a
-         * cluster that serves. Use it in a script that waits by itself. No journal entry covers the option; the times
-         * are from journal/launching-nodes.md.
+         * cluster that serves. Use it in a script that waits by itself. See journal/launching-nodes.md.
          */
         @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
         private boolean noWait;

@@ -32,9 +32,9 @@ final class NodeLog {
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
         // This logger repeats, for every task, what membership says once: that a node is down.
         logging.setLevel("io.trino.operator.HttpPageBufferClient", Level.OFF);
-        // With --log-levels a node says more, which helps to trace a fault; its price was not measured. The finer
-        // levels are off because the libraries say much, and the log keeps only 200 MB. Raise a level while you look
-        // for a fault. No journal entry covers it; the nearest document is docs/commands.md.
+        // With --log-levels a node says more, which helps to trace a fault. The finer levels are off because the
+        // libraries say much, and the log keeps only 200 MB. Raise a level while you look for a fault. See
+        // docs/commands.md.
         levels.forEach(logging::setLevel);
         logging.configure(new LoggingConfiguration()
                 .setConsoleEnabled(false)

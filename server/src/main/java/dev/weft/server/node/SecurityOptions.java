@@ -20,10 +20,9 @@ final class SecurityOptions {
     private boolean encrypt;
 
     /**
-     * This spares clients a certificate and a password; what it saves in time was not measured as a whole. It is off
-     * because whoever reaches a gateway then has all rights. Turn it on for a closed network or a benchmark, or behind
-     * a firewall to replace lost passwords. No journal entry covers the option; journal/security.md has what it turns
-     * off, and docs/security.md the advice.
+     * This spares clients a certificate and a password. It is off because whoever reaches a gateway then has all
+     * rights. Turn it on for a closed network or a benchmark, or behind a firewall to replace lost passwords.
+     * journal/security.md has what it turns off, and docs/security.md the advice.
      */
     @Option(
             names = "--trust-clients",
@@ -45,9 +44,9 @@ final class SecurityOptions {
     private Path key;
 
     /**
-     * This admits requests under further names, which is no gain in speed. It is off because a web page could otherwise
-     * reach a node that asks no password, through a visitor's browser. Give a name such as a load balancer's when
-     * clients use it. No journal entry covers it; the nearest document is docs/security.md.
+     * This admits requests under further names. It is off because a web page could otherwise reach a node that asks no
+     * password, through a visitor's browser. Give a name such as a load balancer's when clients use it. See
+     * docs/security.md.
      */
     @Option(
             names = "--host-names",

@@ -21,8 +21,8 @@ final class ScriptsTest {
 
     /**
      * With -Dgolden.rewrite=true the scripts take the new output. That saves editing by hand, and is off because the
-     * test then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
-     * covers it; the nearest document is CONTRIBUTING.md.
+     * test then cannot fail. Use it after an intended change, and read the diff before committing it. See
+     * CONTRIBUTING.md.
      */
     @ParameterizedTest(name = "{0}")
     @MethodSource("scripts")

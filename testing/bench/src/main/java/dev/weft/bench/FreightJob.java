@@ -79,16 +79,16 @@ final class FreightJob implements Callable<Integer> {
     long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
 
     /**
-     * This saves making the tables; that time was not recorded. It is off because it needs an earlier run's. Turn it on
-     * to repeat a run on the same cluster. No journal entry covers it; the nearest document is docs/benchmarks.md.
+     * This saves making the tables. It is off because it needs an earlier run's. Turn it on to repeat a run on the same
+     * cluster. See docs/benchmarks.md.
      */
     @Option(names = "--keep-tables", description = "With --server: use the tables of an earlier run.")
     boolean keepTables;
 
     /**
      * This saves PyTorch's run, which trains as long as Weft's: four minutes by default. It is off because the target
-     * is a comparison with PyTorch. Turn it on where that is not installed, or to compare Weft with itself. No journal
-     * entry covers it; the nearest document is docs/benchmarks.md.
+     * is a comparison with PyTorch. Turn it on where that is not installed, or to compare Weft with itself. See
+     * docs/benchmarks.md.
      */
     @Option(names = "--no-peer", description = "Do not run PyTorch. It never runs with --server.")
     boolean noPeer;

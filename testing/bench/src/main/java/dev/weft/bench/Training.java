@@ -124,8 +124,8 @@ final class Training implements Callable<Integer> {
     List<Peer> peers = List.of();
 
     /**
-     * A trace shows where each node's time goes; its price was not measured. It is off because it needs a file to write
-     * to. Turn it on to find out why nodes wait. See journal/desk.md.
+     * A trace shows where each node's time goes. It is off because it needs a file to write to. Turn it on to find out
+     * why nodes wait. See journal/desk.md.
      */
     @Option(names = "--trace", description = "Write the last iterations to this file, for ui.perfetto.dev.")
     Path trace;
@@ -138,9 +138,8 @@ final class Training implements Callable<Integer> {
     String precision = "float32";
 
     /**
-     * This sets the planner's estimates beside the run, and gains no speed. It is off because its planning would count
-     * against the result. Turn it on to check the estimates. No journal entry covers it; the nearest document is
-     * docs/benchmarks.md.
+     * This sets the planner's estimates beside the run. It is off because its planning would count against the result.
+     * Turn it on to check the estimates. See docs/benchmarks.md.
      */
     @Option(
             names = "--explain",

@@ -177,9 +177,8 @@ public final class LocalCluster implements AutoCloseable {
         }
         killAll();
         ports.close();
-        // WEFT_TEST_KEEP keeps the nodes' logs, and gains nothing else. It is off so that nothing stays on the disk.
-        // The suite sets it; set it yourself to trace a test that runs outside the suite. No journal entry covers it;
-        // the nearest is journal/testing.md.
+        // WEFT_TEST_KEEP keeps the nodes' logs. It is off so that nothing stays on the disk. The suite sets it; set it
+        // yourself to trace a test that runs outside the suite. See journal/testing.md.
         if (System.getenv("WEFT_TEST_KEEP") == null) {
             Command.run("rm", "-rf", dir.toString());
         } else {

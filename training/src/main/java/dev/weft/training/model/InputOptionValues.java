@@ -29,9 +29,9 @@ final class InputOptionValues {
         if (!ownProgram && values.has("inputs")) {
             throw invalid("Option 'inputs' names tables for a program of your own, so it needs USING RECURSIVE");
         }
-        // An embedded column gets a learned vector for every key, also for keys that come later; the gain in accuracy
-        // was not measured. It is off until the user names columns, though the standard network embeds text of over 256
-        // values by itself. Name the columns that are keys or bags of keys. See journal/embeddings.md.
+        // An embedded column gets a learned vector for every key, also for keys that come later. It is off until the
+        // user names columns, though the standard network embeds text of over 256 values by itself. Name the columns
+        // that are keys or bags of keys. See journal/embeddings.md.
         List<String> embed = values.names("embed").orElse(List.of());
         Optional<Integer> size = values.count("embedding_size", EMBEDDING_SIZE_MAX);
         SortedMap<String, List<String>> groups = values.groups("inputs");

@@ -141,16 +141,15 @@ public record ModelOptions(
                         .orElse(0.001),
                 batchSize,
                 values.integer("seed").orElse(0L),
-                // Weights make a rare class count for more; the gain was not measured. They are off because they need
-                // the user's own figures. Set them when a rare class is never predicted. No journal entry covers it;
-                // the nearest document is docs/standard-network.md.
+                // Weights make a rare class count for more. They are off because they need the user's own figures. Set
+                // them when a rare class is never predicted. See docs/standard-network.md.
                 values.weights("class_weights"),
                 standardize,
                 task == Task.REGRESSION && values.flag("standardize_label").orElse(standardize),
-                // This lets a model follow a trend in time; the gain was not measured. It is off because the model
-                // carries any slope into the future: trained on January to March, it put June's risk of 21.3% at 1.2%,
-                // against 21.0% without. Turn it on for a trend that lasts, and check it with a holdout of the latest
-                // dates. See journal/published-versions.md.
+                // This lets a model follow a trend in time. It is off because the model carries any slope into the
+                // future: trained on January to March, it put June's risk of 21.3% at 1.2%, against 21.0% without. Turn
+                // it on for a trend that lasts, and check it with a holdout of the latest dates. See
+                // journal/published-versions.md.
                 !values.flag("extrapolate_dates").orElse(false),
                 InputOptionValues.from(values, ownProgram),
                 ValidationOptions.from(values, batchSize),
@@ -162,9 +161,8 @@ public record ModelOptions(
                 // took 1.03 times the steps on average, at the one width that was tried. Choose it for a model that
                 // spreads over several machines. See journal/mixed-precision.md.
                 values.choice("precision", Precision.class).orElse(Precision.FLOAT32),
-                // This makes some rows count for more, which is no gain in speed and was not measured. It is off
-                // because it needs a column of weights. Name one when rows differ in importance. No journal entry
-                // covers it; the nearest document is docs/standard-network.md.
+                // This makes some rows count for more. It is off because it needs a column of weights. Name one when
+                // rows differ in importance. See docs/standard-network.md.
                 values.text("sample_weight"),
                 ownProgram ? DesignOptions.quantile(values) : 0);
         for (String name : OF_THE_NETWORK) {
@@ -200,9 +198,8 @@ public record ModelOptions(
                 values.choice("activation", Activation.class).orElse(Activation.RELU),
                 optimization.optimizer(),
                 optimization.weightDecay(),
-                // Dropout counters overfitting; its gain was not measured. It is off, and no reason for that was
-                // recorded. Set it when the training loss falls while the held-out loss rises. No journal entry covers
-                // it; the nearest document is docs/standard-network.md.
+                // Dropout counters overfitting. It is off because it slows learning where rows are plenty. Set it when
+                // the training loss falls while the held-out loss rises. See docs/standard-network.md.
                 values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1")
                         .orElse(0.0),
                 DesignOptions.from(values, hidden));

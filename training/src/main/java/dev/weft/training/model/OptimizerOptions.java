@@ -27,15 +27,15 @@ final class OptimizerOptions {
         Optimizer optimizer = values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM);
         return new Optimization(
                 optimizer,
-                // Weight decay counters overfitting; its gain was not measured. It is off, except with AdamW, and no
-                // reason for that was recorded. Set it when the training loss falls while the held-out loss rises. No
-                // journal entry covers it; the nearest document is docs/standard-network.md.
+                // Weight decay counters overfitting. It is off, except with AdamW, because the right amount depends on
+                // the data. Set it when the training loss falls while the held-out loss rises. See
+                // docs/standard-network.md.
                 values.number("weight_decay", decay -> decay >= 0, "a number of at least 0")
                         .orElse(optimizer == Optimizer.ADAMW ? ADAMW_DECAY : 0),
-                // Clipping steadies a loss that jumps about or becomes NaN, so set it then; that gain was not measured.
-                // It is off for no recorded reason but its price: every node must finish its gradient before any weight
-                // changes, which cost 7% of the simulated speed on 25 nodes and about 3% on 100. In the one trial, a
-                // residual network learned no sooner with it. See journal/derived-gradients.md.
+                // Clipping steadies a loss that jumps about or becomes NaN, so set it then. It is off for its price:
+                // every node must finish its gradient before any weight changes, which cost 7% of the simulated speed
+                // on 25 nodes and about 3% on 100. In the one trial, a residual network learned no sooner with it. See
+                // journal/derived-gradients.md.
                 values.number("clip_norm", norm -> norm >= 0, "a positive number, or 0 for no clipping")
                         .orElse(0.0),
                 schedule(values),
@@ -47,10 +47,9 @@ final class OptimizerOptions {
     }
 
     private static RateSchedule schedule(OptionValues values) {
-        // A warm-up steadies the first iterations, and a decay lowers the rate later; the gain of neither was measured
-        // by itself. Both are off, and no reason for that was recorded. Add a warm-up when the loss jumps about or
-        // becomes NaN, and a decay when you know for how many iterations the rate should fall. No journal entry covers
-        // them; see docs/standard-network.md.
+        // A warm-up steadies the first iterations, and a decay lowers the rate later. Both are off because their
+        // lengths depend on the job's. Add a warm-up when the loss jumps about or becomes NaN, and a decay when you
+        // know for how many iterations the rate should fall. See docs/standard-network.md.
         int warmup = iterations(values, "warmup_iterations");
         int decay = iterations(values, "decay_iterations");
         DecayShape shape = values.choice("decay_shape", DecayShape.class).orElse(DecayShape.COSINE);

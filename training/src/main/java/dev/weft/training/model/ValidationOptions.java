@@ -62,16 +62,15 @@ public record ValidationOptions(
         return Optional.of(new ValidationOptions(
                 share,
                 condition,
-                // With 0, each check scores all held-out rows instead of a sample; what that gains in accuracy was not
-                // measured. It is not the default because each check then scans the source: a job took 32.5 to 36.6 s
-                // instead of 13.9 to 15.9. Use it only where every row must count. See journal/published-versions.md.
+                // With 0, each check scores all held-out rows instead of a sample. It is not the default because each
+                // check then scans the source: a job took 32.5 to 36.6 s instead of 13.9 to 15.9. Use it only where
+                // every row must count. See journal/published-versions.md.
                 values.whole("holdout_rows", 0, ROWS_MAX).orElse(defaultRows(batchSize)),
                 values.count("validate_every", Integer.MAX_VALUE).orElse(INTERVAL_STEP),
                 // Patience stops a job that no longer improves, and restores its best version: in one trial that had a
-                // loss of 0.472, where the last check had 0.941. The time that it saves was not measured. It is off, so
-                // that a job runs to its target; no other reason was recorded. Set it when the held-out loss turns
-                // upwards. See journal/early-stopping-and-schedules.md, and journal/published-versions.md for the
-                // figures.
+                // loss of 0.472, where the last check had 0.941. It is off, so that a job runs to its target. Set it
+                // when the held-out loss turns upwards. See journal/early-stopping-and-schedules.md, and
+                // journal/published-versions.md for the figures.
                 values.whole("patience", 0, Integer.MAX_VALUE).orElse(0),
                 values.number("min_delta", delta -> delta >= 0, "a number of at least 0")
                         .orElse(0.0),

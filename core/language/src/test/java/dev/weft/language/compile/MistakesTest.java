@@ -30,8 +30,8 @@ final class MistakesTest {
 
     /**
      * With -Dgolden.rewrite=true the file takes the new messages. That saves editing by hand, and is off because the
-     * test then cannot fail. Use it after an intended change, and read the diff before committing it. No journal entry
-     * covers it; the nearest document is CONTRIBUTING.md.
+     * test then cannot fail. Use it after an intended change, and read the diff before committing it. See
+     * CONTRIBUTING.md.
      */
     @Test
     void eachIsRefusedWithOneClearLine() throws IOException {

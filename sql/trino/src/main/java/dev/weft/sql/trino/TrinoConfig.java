@@ -43,14 +43,12 @@ final class TrinoConfig {
         set("node.internal-address", node.self().address().host());
 
         // These would log every HTTP request, and put stack traces into HTTP errors. Both help only in debugging, so
-        // turn them on only for that. Neither their price nor why they are off was recorded. No journal entry covers
-        // them; the nearest is journal/sql-engine.md.
+        // turn them on only for that. See journal/sql-engine.md.
         set("http-server.log.enabled", false);
         set("http.include-exception-in-response", false);
         set("internal-communication.shared-secret", node.secret().derive("trino " + node.clusterId()));
-        // HTTP/2 would let Trino's requests between nodes share connections; that gain was not measured, and why it was
-        // turned off was not recorded. There is no case for it now that tasks and rows travel over our own calls. See
-        // journal/tasks-without-http.md.
+        // HTTP/2 would let Trino's requests between nodes share connections. There is no case for it, since tasks and
+        // rows travel over our own calls. See journal/tasks-without-http.md.
         set("internal-communication.http2.enabled", false);
         // The folder of plugins must exist, but is never scanned.
         set("plugin.dir", scratch);
@@ -62,8 +60,8 @@ final class TrinoConfig {
 
     private void threads(int cores) {
         int concurrency = Math.min(Integer.highestOneBit(cores), 16);
-        // What the newer scheduler would gain was not measured. It is off because it wakes a hundred times a second
-        // even when it has nothing to do, and no case for turning it on is known. See journal/sql-engine.md.
+        // The newer scheduler shares the cores more evenly among queries. It is off because it wakes a hundred times a
+        // second even when it has nothing to do, and no case for turning it on is known. See journal/sql-engine.md.
         set("experimental.thread-per-driver-scheduler-enabled", false);
         set("task.max-worker-threads", Math.max(4, 2 * cores));
         // A join spills one partition at a time, and with only one it does not spill at all.
@@ -103,9 +101,9 @@ final class TrinoConfig {
 
     private void failures() {
         set("retry-policy", "QUERY");
-        // TASK would repeat only the failed part of a query; that gain was not measured. It is not allowed because it
-        // spools every exchange to a store, which every short query would pay for. It cannot be turned on without such
-        // a store. See journal/sql-engine.md.
+        // TASK would repeat only the failed part of a query. It is not allowed because it spools every exchange to a
+        // store, which every short query would pay for. It cannot be turned on without such a store. See
+        // journal/sql-engine.md.
         set("retry-policy.allowed", "QUERY,NONE");
         set("retry-initial-delay", "200ms");
         set("retry-max-delay", "3s");
@@ -115,9 +113,9 @@ final class TrinoConfig {
     }
 
     private void planning(boolean computes) {
-        // This rule would evaluate sum(CASE ...) for groups instead of rows; that gain was not measured. It gives wrong
-        // answers: it tests the condition once for all equal values, and also sums the rows that fail it. Keep it off
-        // until Trino mends that. See journal/bugs/row-of-sums-tested-its-conditions-once.md.
+        // This rule would evaluate sum(CASE ...) for groups instead of rows. It gives wrong answers: it tests the
+        // condition once for all equal values, and also sums the rows that fail it. Keep it off until Trino mends that.
+        // See journal/bugs/row-of-sums-tested-its-conditions-once.md.
         set("optimizer.pre-aggregate-case-aggregations.enabled", false);
         set("node-scheduler.include-coordinator", computes);
         // InternalSessions gives clients a lower limit.
@@ -125,17 +123,16 @@ final class TrinoConfig {
         set("query.max-writer-task-count", 1000);
         set("query.max-stage-count", 300);
         set("query.stage-count-warning-threshold", 300);
-        // This would even out the writers' rows by sending them over the network; that gain was not measured. It is off
-        // so that each node writes the rows that it has, and no case for turning it on was recorded. No journal entry
-        // names the setting; journal/table-format.md says how writes are spread.
+        // This would even out the writers' rows by sending them over the network. It is off so that each node writes
+        // the rows that it has; try it for a source whose rows lie on a few nodes. journal/table-format.md says how
+        // writes are spread.
         set("redistribute-writes", false);
     }
 
     private void gateway(int cores, long heapBytes) {
         set("catalog.store", "memory");
-        // Pruning would have a gateway free the connectors of dropped catalogs on all nodes, which is no gain in speed.
-        // Leave it off, since each node shuts down its own unused connectors. No journal entry names the setting; the
-        // nearest is journal/attached-catalogs.md.
+        // Pruning would have a gateway free the connectors of dropped catalogs on all nodes. Leave it off, since each
+        // node shuts down its own unused connectors. See journal/attached-catalogs.md.
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");

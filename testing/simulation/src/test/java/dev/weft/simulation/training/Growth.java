@@ -57,8 +57,8 @@ final class Growth {
     Growth(int workers) {
         this.workers = workers;
         world.hollow = true;
-        // This prints the simulation's log, and gains nothing else. It is off to keep the output short; turn it on to
-        // trace a failure. No journal entry covers it; the nearest is journal/simulation.md.
+        // This prints the simulation's log. It is off to keep the output short; turn it on to trace a failure. See
+        // journal/simulation.md.
         world.verbose = Boolean.getBoolean("simulation.verbose");
         world.iterationTime = Duration.ofSeconds(8);
         world.run(this::script);

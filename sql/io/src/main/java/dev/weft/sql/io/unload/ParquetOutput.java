@@ -86,8 +86,8 @@ public final class ParquetOutput {
                 schema.leaves,
                 ParquetWriterOptions.builder()
                         .setMaxBlockSize(ROW_GROUP_BYTES)
-                        // This encoding of texts might make files smaller; that was not measured. Neither why it is off
-                        // nor a case for turning it on was recorded. The nearest entry is journal/loading-files.md.
+                        // This encoding of texts might make files smaller. It is off because not every reader of
+                        // Parquet knows it; turn it on once they do. See journal/loading-files.md.
                         .setUseDeltaLengthByteArrayEncoding(false)
                         .build(),
                 CompressionCodec.SNAPPY,

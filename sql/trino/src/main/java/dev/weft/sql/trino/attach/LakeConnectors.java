@@ -171,9 +171,9 @@ public final class LakeConnectors implements Plugin {
         @Override
         public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
             Map<String, String> plain = new HashMap<>(Maps.transformValues(properties, credentials::revealed));
-            // With read_only, Weft changes nothing in the catalog, even for an administrator. That is a safeguard, and
-            // no gain in speed. It is off so that tables can be written. Set it for files that belong to someone else.
-            // No journal entry covers it; the nearest document is docs/attached-catalogs.md.
+            // With read_only, Weft changes nothing in the catalog, even for an administrator. That is a safeguard. It
+            // is off so that tables can be written. Set it for files that belong to someone else. See
+            // docs/attached-catalogs.md.
             boolean readOnly =
                     !"false".equalsIgnoreCase(Objects.requireNonNullElse(plain.remove("read_only"), "false"));
             checkIsApartFromNode(plain.getOrDefault("location", "").replaceFirst("^file:/*", "/"));
@@ -208,9 +208,9 @@ public final class LakeConnectors implements Plugin {
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
             ConnectorMetadata metadata = outcomes.witnessingAttached(base.getMetadata(session, transaction));
             return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
-                // Scaling would write a small result with fewer writers; that gain was not measured. It is always off,
-                // so that each node writes the rows that it reads. Otherwise a copy starts on one node, and spreads
-                // only slowly. See journal/attached-catalogs.md.
+                // Scaling would write a small result with fewer writers. It is always off, so that each node writes the
+                // rows that it reads. Otherwise a copy starts on one node, and spreads only slowly. See
+                // journal/attached-catalogs.md.
                 if (method.getReturnType() == WriterScalingOptions.class) {
                     return WriterScalingOptions.DISABLED;
                 }

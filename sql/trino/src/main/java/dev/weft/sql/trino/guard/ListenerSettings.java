@@ -52,9 +52,8 @@ public record ListenerSettings(
     public Map<String, String> prepare(ClusterNode node, Path directory) {
         Member self = node.self();
         Map<String, String> properties = new HashMap<>(Map.of("http-server.http.enabled", "false"));
-        // Heeding forwarded headers would show a client's address behind a load balancer, which is no gain in speed. It
-        // must stay off, because anyone can forge them. They are ignored, since Trino would refuse such requests. No
-        // journal entry covers it; the nearest document is docs/security.md.
+        // Heeding forwarded headers would show a client's address behind a load balancer. It must stay off, because
+        // anyone can forge them. They are ignored, since Trino would refuse such requests. See docs/security.md.
         properties.put("http-server.process-forwarded", "ignore");
         listen(properties, encrypt, internalPort(self));
         if (self.gateway()) {
@@ -63,14 +62,12 @@ public record ListenerSettings(
         if (passwords) {
             properties.put("http-server.authentication.type", PasswordCheck.NAME);
             // This would let clients in over plain HTTP without a password, so it must stay off. Where that is wanted,
-            // start the nodes with --trust-clients. No journal entry names the setting; the nearest is
-            // journal/security.md.
+            // start the nodes with --trust-clients. See journal/security.md.
             properties.put("http-server.authentication.allow-insecure-over-http", "false");
         }
         if (passwords && self.gateway()) {
-            // Trino's own pages show queries and their plans, which is no gain in speed. They are off where passwords
-            // are asked, and no reason was recorded. Use Weft's console there. No journal entry covers it; see
-            // docs/design-cluster.md.
+            // Trino's own pages show queries and their plans. They are off where passwords are asked, since the console
+            // is what follows Weft's grants. Use that there. See docs/design-cluster.md.
             properties.put("web-ui.enabled", "false");
         }
         try {

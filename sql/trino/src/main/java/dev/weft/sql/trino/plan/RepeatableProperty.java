@@ -8,9 +8,9 @@ import java.util.List;
 public final class RepeatableProperty implements SystemSessionPropertiesProvider {
     @Override
     public List<PropertyMetadata<?>> getSessionProperties() {
-        // This gives a query the same rows every time, which is no gain in speed. It is off because it refuses random()
-        // and its like, and adds exact sums and sorts, whose price for clients' queries was not measured. Set it to see
-        // the rows that a model's source gives. See journal/feed.md and journal/equal-values.md.
+        // This gives a query the same rows every time. It is off because it refuses random() and its like, and adds
+        // exact sums and sorts. Set it to see the rows that a model's source gives. See journal/feed.md and
+        // journal/equal-values.md.
         return List.of(PropertyMetadata.booleanProperty(
                 InternalQuery.REPEATABLE,
                 "Run queries as a model's source is run: with exact sums, ties broken, and chance refused",

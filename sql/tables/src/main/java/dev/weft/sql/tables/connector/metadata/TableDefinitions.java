@@ -50,9 +50,9 @@ public final class TableDefinitions {
             // and scans skip files by their bounds anyway. Use them for a large table if most queries pick a few values
             // of one column. See journal/table-format.md.
             columnList(PARTITIONED_BY, "Columns whose values each get files of their own"),
-            // With buckets a lookup by key reads one bucket; the gain over a table without them was not measured. They
-            // are off because most tables need no layout, and joins do not use them. Give them to a large table whose
-            // rows are looked up by a key. See journal/table-format.md, and docs/tables.md for the advice.
+            // With buckets a lookup by key reads one bucket. They are off because most tables need no layout, and joins
+            // do not use them. Give them to a large table whose rows are looked up by a key. See
+            // journal/table-format.md, and docs/tables.md for the advice.
             columnList(BUCKETED_BY, "Columns whose hash picks a row's bucket"),
             PropertyMetadata.integerProperty(
                     BUCKET_COUNT,
