@@ -57,7 +57,7 @@ Planning, scheduling and refusing are not held back by the quota. So a gateway w
 
 We then repeated it at 1e05189 on an idle virtual machine of eight cores, with `--pin`, so that each node had one core. **It misses the targets there too, so the busy machine was not the cause.** With a dedicated gateway,
 throughput kept 76% of its best, training 64% of its speed, and the lookups' p99 was up to 4.6 s. With three gateways that train, the figures were 70%, 44% and 2.0 s.
-[On 25 real machines](../docs/real-machines.md#too-many-analysts) the lookups met their target, and training did not. The cause was [what the quota did not see](analysts.md#what-the-quota-did-not-see), and that page has the runs since.
+[On 25 real machines](runs-on-real-machines.md#too-many-analysts) the lookups met their target, and training did not. The cause was [what the quota did not see](analysts.md#what-the-quota-did-not-see), and that page has the runs since.
 
 ## A fresh attack
 

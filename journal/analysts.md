@@ -34,7 +34,7 @@ queries on each worker, over 8 to 12 s, one run each. The load makes rates meani
 
 ## What the quota did not see
 
-On `rack`, [the overload benchmark](../docs/real-machines.md#too-many-analysts) halved training's speed and made the job open four attempts, although no node should have lost more than a quarter.
+On `rack`, [the overload benchmark](runs-on-real-machines.md#too-many-analysts) halved training's speed and made the job open four attempts, although no node should have lost more than a quarter.
 We read each thread's processor time from `/proc` every 15 s. These are percent of the one core of a worker that holds the joined table, under load:
 
 | | Turns of splits | Making and watching tasks | Compiler | Calls | Collector | Training's arithmetic |
@@ -70,7 +70,7 @@ evidence, for shares that left no room to move tiles. Every later change then to
 
 **The benchmark had two faults of its own.** It took the capacity from the second of two probes on cold nodes. On `rack` that was 13 a second, where 25 were served later, so the lightest load could not have reached 80% of the best.
 It now warms the nodes before the job starts, and probes with more clients than there are slots until the figure stops rising. It also counted whole iterations, of which the quiet phase on `rack` held two; it now interpolates between their ends,
-over a quiet phase twice as long. The loads, the bursts and the targets are as they were, and new attempts now count from the first probe beside the job. The old nodes [miss all three targets](../docs/real-machines.md#too-many-analysts) under the mended benchmark too.
+over a quiet phase twice as long. The loads, the bursts and the targets are as they were, and new attempts now count from the first probe beside the job. The old nodes [miss all three targets](runs-on-real-machines.md#too-many-analysts) under the mended benchmark too.
 
 **The price** is that a cluster that trains serves a third to a half as many small joins as it did, since it had been serving them with training's time.
 

@@ -106,7 +106,7 @@ the version's manifest, which is written anyway. Older ones are in segments that
 With a kill every five minutes, a job kept 80% of its speed, and most of the loss was the half minute of work that lay unsaved on average. Committing every 20 s always would
 cost every quiet night 2%. So the interval now follows Young's rule, the root of twice the cost of a commit times the time between failures. `FailureHistory` takes that time from the job's
 last four failures, and it grows again while none comes. A job that has seen no failure commits as before.
-In [one run of `rack`](../docs/real-machines.md#mixed-precision-against-the-first-release) with three kills, the job then kept about 87% of its speed, against a target of 90%. A [later pair of equal length](../docs/real-machines.md#kills-residual-blocks-and-adam) gave 88%.
+In [one run of `rack`](runs-on-real-machines.md#mixed-precision-against-the-first-release) with three kills, the job then kept about 87% of its speed, against a target of 90%. A [later pair of equal length](runs-on-real-machines.md#kills-residual-blocks-and-adam) gave 88%.
 
 A pause had the opposite problem: the job gave up on a node after the same few seconds, whether a second's work was at stake or a minute's. It now waits a fifth of the time that is unsaved, between 4 and 12 s,
 after the node is found to be down, and not at all if less than 4 s is unsaved. Waiting for as long as the work is worth is the textbook answer, and we tried it first. But it costs that much for

@@ -110,7 +110,7 @@ On 100 nodes the busiest still moves 1.55 times the mean. This is what each part
 | Blocks of two, `rms` | 8.73, 8.93, 9.35 | 85% |
 | Blocks of two, `layer` | 8.98, 9.15, 9.38 | 83% |
 
-The target for the last row is 85%. For the code before these changes the simulator said 78%, where one pair of [real runs](../docs/real-machines.md) gave 85% and 87%.
+The target for the last row is 85%. For the code before these changes the simulator said 78%, where one pair of [real runs](runs-on-real-machines.md) gave 85% and 87%.
 
 **We were wrong about clipping,** which the planner prices at under 2%, since only one number travels. But no weight can change until every node has finished its gradient, so the slowest node no longer
 does that behind the next iteration's first rows. On 100 nodes it costs about 3%. Normalisation costs more than its bytes too, since each sum along a row is another few hops of the round trip.

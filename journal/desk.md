@@ -82,7 +82,7 @@ the trace says it does not have. The two are now priced apart.
 
 Two runs differ by far more than 3%, so we measured in two ways that do not compare runs' speeds. Within one job, `--commit-every` now compares the iterations just
 after each commit with those before and after them. And the processor time of all threads but training's and the compilers' does not depend on who waits for whom.
-Both gave about 1.2%, so saving stays as it is. The figures are in [the benchmarks](../docs/benchmarks.md#commits).
+Both gave about 1.2%, so saving stays as it is. The figures are in [the benchmarks](runs-on-one-machine.md#commits).
 
 ## The trace
 

@@ -85,7 +85,7 @@ a few of them, and the busiest moves 2.5 times the mean. With `layout = data` it
 
 **Many keys in an example.** All of an example's vectors pass through the node that looks them up, and at first one node of each replica did that for a whole
 column. A bag of 96 terms with vectors of 256 would have put up to 1.6 GB an iteration through one node of `rack`, whose nodes move 0.5 GB each. `KeyPlacement` now divides such a column's examples
-among the nodes, in parts large enough to repay their messages. On real machines the busiest node then [moved 1.38 times the mean](../docs/real-machines.md#vectors-of-twice-a-nodes-memory).
+among the nodes, in parts large enough to repay their messages. On real machines the busiest node then [moved 1.38 times the mean](runs-on-real-machines.md#vectors-of-twice-a-nodes-memory).
 We left the small network as it is: its busiest nodes are those that multiply, and spreading that work makes the job slower.
 
 ## Under faults

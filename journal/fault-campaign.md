@@ -164,7 +164,7 @@ pause-long 1, power-loss 1, power-loss-all 2, slow-node 1.
 ## The second extension
 
 A third reader, who had written neither the system nor the checker, listed the promises once more and added six rules, four kinds of
-fault, backups and exports. [Guarantees](../docs/guarantees.md#what-the-other-documents-promise) has the list.
+fault, backups and exports. [Guarantees](../testing/faults/README.md#how-the-other-promises-are-tested) has the list.
 
 - **Marks.** Writers add numbers to the end of one row with `MERGE`, so each lookup shows the whole order of the updates. A counter
   would let a doubled update hide behind one whose outcome is unknown. Crowds send the very same lookup meanwhile.
@@ -443,7 +443,7 @@ After storms and recoveries, a commit took up to 85 s and a read up to 113 s, wh
 
 ## Not covered
 
-- The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
+- The promises that [other tests cover](../testing/faults/README.md#what-weft-faults-does-not-check).
 - Losing both copies, writes to attached catalogs, and queries that fill the heap.
 - A pause that a job waits out for more than 4 s, and a loss of power during `weft restore`.
 - The second release on real machines with the options above, and with the planted bugs, of which only the patches were checked.

@@ -101,7 +101,7 @@ the draw is the same as before: no model needed a new version of it. Two things 
 - **Stubs.** Where a vector goes from a scan to the feed unchanged, the planner passes a stub: the hash, and the page's
   place. Stubs survive filters, joins and unions, and make a join's shuffle small too. The feed fetches the rows it draws.
 
-Sampling the same rows then took 7 to 12 s, with the same fingerprints ([every run](../docs/real-machines.md#a-source-larger-than-memory)).
+Sampling the same rows then took 7 to 12 s, with the same fingerprints ([every run](runs-on-real-machines.md#a-source-larger-than-memory)).
 About 3 s of that grow with the source. The rest is the run's own: version 0 or loading the weights, and the fetches.
 
 | Option, none built | Why not |

@@ -57,4 +57,4 @@ reference, 25 s after the last such task, and shrinks the heap once. The next qu
 | G1 | 821 to 903 | 426 to 485 | 341, 353 |
 
 The target's 500 MB are 477 MiB, so one gateway with G1 was still 2% over. At 9540b5a, `weft bench sql` found
-[348 to 443 MB](../docs/benchmarks.md#as-a-database).
+[348 to 443 MB](runs-on-one-machine.md#as-a-database).

@@ -73,7 +73,7 @@ stays hidden, which on `quarter` leaves 760 of a node's 1,100 messages.
 
 ## What it gained
 
-Over the whole statement, in [three runs each](../docs/real-machines.md#mixed-precision-against-the-first-release), mixed precision was 1.24 times as fast as the first release on 100 machines of one core, and 1.35 times on 25 of four.
+Over the whole statement, in [three runs each](runs-on-real-machines.md#mixed-precision-against-the-first-release), mixed precision was 1.24 times as fast as the first release on 100 machines of one core, and 1.35 times on 25 of four.
 The targets were 1.4 and 1.45. With [two chains](round-trip.md), later runs gave 1.25 and 1.37, and 1.34 on 400 machines against a target of 1.7. The bytes fell to 45%, but the links' time only to 63%, since each message has a price of its own. And the wait for the slowest node hardly changed. We had also hoped for 1.15 times in float32,
 from reading ahead, wider pieces and calmer shifting. Each had won a few percent in its own trial, and together they gave 1.01 to 1.02, which is within the noise.
 
@@ -81,7 +81,7 @@ from reading ahead, wider pieces and calmer shifting. Each had won a few percent
 
 We trained `desk` (42 million parameters) for 400 iterations in both precisions, from the same weights on the same batches, and scored the held-out rows every ten iterations.
 The middle columns give the steps that mixed precision needed to reach the best loss that float32 had by some iteration, over the steps that float32 needed.
-The [recorded runs](../docs/results/README.md) have the whole curves.
+The [recorded runs](runs/README.md) have the whole curves.
 
 | Optimizer | Seed | By 100 | By 200 | By 300 | Mean of the last ten losses: float32 | mixed |
 |---|--:|--:|--:|--:|--:|--:|

@@ -20,7 +20,7 @@ of the catalog, since it was too short; it is now written with an image every 64
 What the fixture lacks: a worker that is no gateway, encryption between nodes, and a source of more than one segment. The last has a test of its own in `ClusterFeedsTest`.
 
 ## Documents that tests read
-Prose about code goes stale, so two pages are test data. `WalkthroughTest` prints the blocks of [the life of a `TRAIN`](../docs/life-of-a-train.md), and `TrinoOverridesTest` checks
+Prose about code goes stale, so two pages are test data. `WalkthroughTest` prints the blocks of [the life of a `TRAIN`](../core/README.md), and `TrinoOverridesTest` checks
 the tables of [the overrides](../docs/trino.md) against a running engine and against our sources. Within a quarter of an hour of its arrival, the second had failed for three new private fields that nobody had listed.
 
 ## Which look-alikes were merged

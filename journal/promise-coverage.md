@@ -1,11 +1,11 @@
 # What checks the other promises
 
 The outside checker judges 67 of [the 120 promises](promises.md) from what its clients saw. These are the other 53, each with what covers it instead. Rules and faults are those of `weft faults`;
-the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../README.md#known-issues) breaks is covered only apart from that bug.
+the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../docs/known-issues.md) breaks is covered only apart from that bug.
 
 | | Covered by | Not covered |
 |---|---|---|
-| P10 | `TrainingPromisesTest.aModelHalfAsLargeAgainAsANodesMemory`; the rule `ONE_VERSION_TO_A_READ` | The test's model is only 1.5 times a node's memory, and is read after it has trained. The six billion parameters were [run once](../docs/real-machines.md), before the fixes |
+| P10 | `TrainingPromisesTest.aModelHalfAsLargeAgainAsANodesMemory`; the rule `ONE_VERSION_TO_A_READ` | The test's model is only 1.5 times a node's memory, and is read after it has trained. The six billion parameters were [run once](runs-on-real-machines.md), before the fixes |
 | P11 | `CuttersTest`, `UnusualProgramsTest.aHundredThousandOperatorsInFramesThatNeverRepeat` | The matrices are 3 by 3, so that the cuts carry little is shown only by counts in `CuttersTest` |
 | P12 | `PlannerTest.theFullJobMovesLittleAndEvenly` | The plan's bytes are counted, and not a network's |
 | P30 | The scripts `tables/assignments.sql` and `answers/casts.sql` | |

@@ -51,7 +51,7 @@ The first column is 6557709. Its code and the others' were otherwise the same, a
 
 On `rack` neither change made a difference, since its round trip was hidden already.
 
-On [real machines](../docs/real-machines.md#mixed-precision-against-the-first-release), the round trip of `quarter` then took 0.2 to 0.3 s, where it had taken 0.7 to 1.0, but the whole statement's gain over the first release
+On [real machines](runs-on-real-machines.md#mixed-precision-against-the-first-release), the round trip of `quarter` then took 0.2 to 0.3 s, where it had taken 0.7 to 1.0, but the whole statement's gain over the first release
 only went from 1.24 to 1.25. Those were other machines at another hour. On `full`, where the simulator promised most, we have no run without these changes.
 
 ## What two chains cost

@@ -30,7 +30,7 @@ but would need a protocol where this needs one call with a fallback. It has not 
 
 On `rack`, judging a job's result took two to three minutes. We had priced a scored row at a third of a trained one, which is true of the arithmetic alone. By our count, a row
 also sent 0.9 MB, where training in float32 sends 0.6 MB, and a byte costs those machines 12 ns. We changed four things together, and judging went from 113 s to 55 s, with the same loss
-([the runs](../docs/real-machines.md#what-a-holdout-and-the-third-copy-cost)). We did not measure them one by one.
+([the runs](runs-on-real-machines.md#what-a-holdout-and-the-third-copy-cost)). We did not measure them one by one.
 
 | Before | Now |
 |---|---|

@@ -69,7 +69,7 @@ drew the same picture, and gave these seconds an iteration:
 
 Too much is bad again, because gradients, which fill the gaps, exist only once errors have come back. Spreading the intake
 over more or less of the iteration, decoding messages later, and wider pieces each gained 1% or less, or lost. We did not
-measure this rule alone on real machines, only [everything together](../docs/real-machines.md).
+measure this rule alone on real machines, only [everything together](runs-on-real-machines.md).
 
 ## Not known
 

@@ -99,7 +99,7 @@ Milliseconds, for 6 billion parameters on 400 and on 1,000 nodes, in turn, at a 
 
 At such a load, 0.8 to 1.0 s of the last row is a new JVM loading the SQL parser and binding the text. The target of 2 s is
 missed by a little on 1,000 nodes, on a machine that has more than twice as much work as cores; we had no quiet one.
-On an idle machine, later, [all cases met it](../docs/benchmarks.md#planning).
+On an idle machine, later, [all cases met it](runs-on-one-machine.md#planning).
 
 ## Limits
 

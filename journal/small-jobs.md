@@ -41,7 +41,7 @@ It used to charge every operation 4 microseconds, and share all work among the c
 its brief operations, its reading of the batch, or one micro-batch's way through the network. Our first price had a step at the border of *brief*, and the planner at once cut micro-batches
 in half to get below it.
 
-It still expected a third of the sparse job's time, twice `freight`'s rate, and a fraction of its sampling. There were several causes, and the results are in [the benchmarks](../docs/benchmarks.md#keys-joins-and-small-jobs).
+It still expected a third of the sparse job's time, twice `freight`'s rate, and a fraction of its sampling. There were several causes, and the results are in [the benchmarks](runs-on-one-machine.md#keys-joins-and-small-jobs).
 
 | Cause | Change |
 |---|---|

@@ -30,7 +30,7 @@ Joins were limited to 64 nodes, which on 400 would have made the scan six times 
 ## What it gave
 
 On the same two machines and tables, one run each, the second with the code of aa843da and not recorded in a file, sampling fell from 172 s to 125 s and `CREATE MODEL` from 234 s to 157 s, in eight slices. The two nodes of 1.5 GB
-read their 24 million shipments in 16 slices. [The benchmarks](../docs/real-machines.md#sources-of-plain-columns-and-joins) have the later runs and the extrapolation.
+read their 24 million shipments in 16 slices. [The benchmarks](runs-on-real-machines.md#sources-of-plain-columns-and-joins) have the later runs and the extrapolation.
 
 We had expected more. Most of the time goes to cache misses in the joins' hash tables, which slices of hundreds of megabytes do not avoid. A node was also idle for about a third of the
 time, since each slice builds before it probes. Two slices at once would fill that.

@@ -46,5 +46,5 @@ round once after each segment that has added to the sum, and `ExecutorTest` comp
 
 *Reading only the drawn rows of plain columns.* A uniform draw of 1% has rows in every page of every column, so no page can be skipped, and the hash
 that picks a row needs all its columns. Hashing only the `id` would let a filter run below the joins, but a row's position needs the count of all rows before it, which
-is a second run of the joins. A table of 140 plain columns was scanned at about 26 nanoseconds a value, and on real machines [100 GB of it would take six minutes](../docs/real-machines.md#sources-of-plain-columns-and-joins). Hashing whole pages, and each dictionary only once,
+is a second run of the joins. A table of 140 plain columns was scanned at about 26 nanoseconds a value, and on real machines [100 GB of it would take six minutes](runs-on-real-machines.md#sources-of-plain-columns-and-joins). Hashing whole pages, and each dictionary only once,
 gained less than we hoped: 6.0 to 5.6 seconds of scanning threads for a draw, and 14.1 to 10.9 for `CREATE MODEL`, in single runs on cold nodes.

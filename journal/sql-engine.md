@@ -22,7 +22,7 @@ The cost of embedding is that we use internal classes. The version is pinned, an
 | Discovery | New queries failed for 8.5 s after `kill -9`, and 14.5 s after a pause | `LiveNodes` reads the cluster's own heartbeats |
 | Noticing a lost task | With the defaults a query failed after 60 to 70 s. Timeouts of 2 s cured that, but would take a node busy with training for a dead one | `RunningTasks` fails a node's tasks as soon as it is declared dead |
 | Results of restartable queries | Trino holds back the whole result, and above 32 MB needs an external store | `ResultBuffer` holds back the start, then streams. A failure after that is an error that says to retry |
-| Choice of nodes | An aggregate over 400 workers took 4.2 s, of which the scans took 0.24 s; the rest was one cold, random worker gathering | `WarmNodeSelector` gathers on the gateway, and keeps narrow stages on the same few workers. With [cheaper tasks](tasks-without-http.md) too, such an aggregate later took [0.63 s](../docs/real-machines.md#analysts) on 400 |
+| Choice of nodes | An aggregate over 400 workers took 4.2 s, of which the scans took 0.24 s; the rest was one cold, random worker gathering | `WarmNodeSelector` gathers on the gateway, and keeps narrow stages on the same few workers. With [cheaper tasks](tasks-without-http.md) too, such an aggregate later took [0.63 s](runs-on-real-machines.md#analysts) on 400 |
 | Memory polling | Each gateway asks each node every second | `QuietMemoryManager` asks only nodes where its own tasks have run for a second |
 | Task scheduler, pause meter | Both wake a hundred times a second | The older scheduler; no meter |
 

@@ -72,7 +72,7 @@ string of floats per row. For 1.2 GB on the same four nodes (load about 100; one
 
 We did not keep it. Other tools would see only bytes, `VectorPages` speeds up reading ordinary lists instead, and the
 saving is about 7 s of CPU per GB, where 25 real one-core machines took 240 s for a GB each. We suspected the network and the disks.
-The [cause](executor.md#wrong-guesses) was that most of those nodes could not run queries yet; four workers later stored [6 GB each in 257 s](../docs/real-machines.md#a-source-larger-than-memory).
+The [cause](executor.md#wrong-guesses) was that most of those nodes could not run queries yet; four workers later stored [6 GB each in 257 s](runs-on-real-machines.md#a-source-larger-than-memory).
 
 Since then these columns have [a writer of their own, and a hidden column of hashes](feed.md#drawing-rows-without-reading-them).
 They are still ordinary lists.

@@ -2,7 +2,7 @@
 
 **The problem.** Four targets were missed on real machines, and they looked unrelated.
 
-- In the [analysts' benchmark](../docs/benchmarks.md#analysts), the lookups' p99 was 1,135 ms, because of its burst of 100 identical ones.
+- In the [analysts' benchmark](runs-on-one-machine.md#analysts), the lookups' p99 was 1,135 ms, because of its burst of 100 identical ones.
 - A trivial aggregate on 400 training workers took 1.27 s.
 - Reads stalled for up to 16.6 s after a pause, and for as long as a link was broken or a clock far off.
 - Scans that were under way when nodes were killed took up to 48 s.
@@ -55,7 +55,7 @@ The same for 60 s, with a worker and then a gateway killed and started again:
 | The slowest retry succeeded, after it was due | 5.7 s | 2.1 s |
 | The slowest query that did not fail | 7.9 s | 2.4 s |
 
-We could not bring about the 48 s here, so this does not show it cured. [On real machines](../docs/real-machines.md#analysts) the slowest statement
+We could not bring about the 48 s here, so this does not show it cured. [On real machines](runs-on-real-machines.md#analysts) the slowest statement
 under those faults later took 9.5 s, the lookups' p99 was 719 ms, and the aggregate on 400 workers 0.63 s.
 
 `--find-rate --seconds 10 --seed 12`, with one gateway on four cores and no training: the lookups' p99 held at 80 queries a second and not at 100

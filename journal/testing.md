@@ -80,7 +80,7 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | `weft faults` ignored the exit code of `weft recover`, which now fails when it changes nothing | **About as strict as it was, which is less than it looks.** `Rig.recoverCatalog` now throws for all but the command's two refusals. But its only caller waits in `Await.until`, which tries again after any exception, as it did on ad0d0f4c. So a crash of the command passes if a later try works, as it always has. The catalog must still come back in time |
 | `StoreNodeTest`, disks that were replaced in turn and return together: the write must be readable once one stand-in folder is back, and not at once | **Weaker, and the old test is back** beside it, as a known bug. The old demand [cannot be met](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), but it is what was promised, so the test was not wrong. The new one stays, since it also demands that the folders are named, and that nothing is given up meanwhile |
 | `StoreNodeTest`, a collected file beside a lost manifest: the reader holds a pin that has lapsed, where it held none | **As strict.** Every real reader has a pin or a lease, and a new case covers the lease. The assertion is the same, and is made on two nodes. [The reason](bugs/collected-file-is-called-lost-beside-a-lost-manifest.md) is that a reader with no pin cannot be told from one whose file is truly lost |
-| `Disk.flipBits` no longer spares `identity.json` | **Stricter.** As many files are hit, out of as many, though the shuffle picks others for a given seed. And either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../docs/design-cluster.md#membership) by design. So did one whose format's digit was flipped to a higher one, which [is fixed](bugs/flipped-bit-passed-for-a-newer-format.md) |
+| `Disk.flipBits` no longer spares `identity.json` | **Stricter.** As many files are hit, out of as many, though the shuffle picks others for a given seed. And either copy of the identity may now be hit, where only the spare could. It never hits both, after which a node [waits for an operator](../cluster/README.md#membership) by design. So did one whose format's digit was flipped to a higher one, which [is fixed](bugs/flipped-bit-passed-for-a-newer-format.md) |
 | The checker's restored cluster makes no third copies, after [a false alarm](fault-campaign.md#the-check-of-the-second-release) | **As strict,** by a second reader of the record. No rule changed, and before `--break-restores` that cluster was too small to make any. The third copies of the cluster under test are judged as before |
 | The checker counts no wait for a commit between one job's last commit and the request for the next (b7d6e959) | **No verdict changes,** since recovery times fail no run. It leaves out only time in which no job had been asked for |
 | The training simulation's `StallWatch` counts a commit as progress, after seed 1104 with tags had failed | **The test was wrong, and the new one is as strict.** Replayed without the change, the job had finished its last iteration and was scoring its versions over a bad network. It committed at 61.6 and 72.1 s, and was called silent at 89.0 s, before even the 20 s after which a job must give a reason. The limit of 15 looks stays, and only a change of the model's latest version starts a new count. With a job's reasons hidden, the old and the new watch fail the same 4 of the suite's 80 schedules; with its commits also made to hang, the same 16 of 20, at the same moments |
@@ -244,7 +244,7 @@ after its seventh death the worker was barred for 21 minutes. They now lapse aft
 
 ## A long night
 
-[`weft bench night`](../docs/benchmarks.md#a-long-night) makes such a run repeatable. During its first run (8a771ee) we took the JVM's own account of two gateways' memory every five minutes, and counted one's live objects twice, 37 minutes apart.
+[`weft bench night`](runs-on-one-machine.md#a-long-night) makes such a run repeatable. During its first run (8a771ee) we took the JVM's own account of two gateways' memory every five minutes, and counted one's live objects twice, 37 minutes apart.
 
 **That run failed three of its checks.** The resident memory of the two nodes that were never restarted grew by 2.9 and 1.8 MB a minute, against a limit of 0.5, and the disks grew by 0.97 MB a minute, of which
 appends explain 0.37. We have not looked into the disks. Through 29 faults, every fingerprint that was compared equalled the quiet run's, threads and open files stayed flat, and none of 14,438 checked answers was wrong.
@@ -263,7 +263,7 @@ idle files forgotten. After 12 minutes it had 2,980 generated classes, and 240 m
 
 The last part is ten times what the benchmark allows in an hour, so its verdict on resident memory depends on where the collector happens to be. We left the limit as it was set beforehand.
 
-**A second whole night failed too, on resident memory alone.** [It ran](../docs/results/20270105T163939-night-05eff8c-dirty.json) on what became 6590de52, with the first one's seed, 105146, with both clusters on four cores that other work also used at times, and with the JVM's account of its memory switched on.
+**A second whole night failed too, on resident memory alone.** [It ran](runs/20270105T163939-night-05eff8c-dirty.json) on what became 6590de52, with the first one's seed, 105146, with both clusters on four cores that other work also used at times, and with the JVM's account of its memory switched on.
 The two gateways grew by 2.3 and 2.7 MB a minute, although that build collected their old objects every three minutes. [The bug is open](bugs/resident-memory-creeps-through-a-night.md), and its file has the trace.
 Their threads went from 253 to 257 and from 256 to 247. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 75,836, and none of 14,438 checked answers was wrong.
 The disks grew by 0.91 MB a minute, which appends and the audit log explain. That verdict is of the new check of the disks before it was tightened.
@@ -271,7 +271,7 @@ The disks grew by 0.91 MB a minute, which appends and the audit log explain. Tha
 **The heap has since been held level,** and [the bug's file](bugs/resident-memory-creeps-through-a-night.md) has two shorter nights with that change. One of them had no faults, so that we could watch **a worker**. Its heap found its size in the first ten minutes.
 In the three quarters of an hour, the medians of its resident memory were 1,320, 1,383 and 1,395 MB, so it gained 0.8 MB a minute at the end. About half of that was compiled code and classes. Its threads stayed between 119 and 127 after the first minute, and its open files between 301 and 312.
 
-**A third whole night failed on one check.** [It ran](../docs/results/20270106T071856-night-a84f818.json) on a84f818c with the same seed, and each cluster had four cores to itself. The medians of gateway 0's resident memory in the four half hours were 1,608, 1,621, 1,625 and 1,702 MB,
+**A third whole night failed on one check.** [It ran](runs/20270106T071856-night-a84f818.json) on a84f818c with the same seed, and each cluster had four cores to itself. The medians of gateway 0's resident memory in the four half hours were 1,608, 1,621, 1,625 and 1,702 MB,
 which counts as 1.3 MB a minute. Those of gateway 2 were 1,583, 1,718, 1,773 and 1,658. Their sum grew by only 21 MB from the second to the last, which fits the job's share moving between them, but we did not measure that share in this run, and the verdict stands.
 Threads, open files and disks passed. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 95,807, and none of 14,437 checked answers was wrong.
 

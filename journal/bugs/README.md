@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 500, 472 are fixed and 28 open.
-An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
+An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
 while the others were being fixed, or by [checking the promises again](../promise-checks.md).

@@ -8,7 +8,7 @@
 - **Test:** `ResultSlotsTest.fiveUsersWhoReadSlowlyDoNotHoldUpEverybody`
 - **Known issue:** Five users who read large results slowly can keep everyone else's large results on that gateway waiting. Ten can do so with scans, and four with large joins. An administrator can end their statements with `system.runtime.kill_query`.
 
-**How it showed.** It is known from [the design of admission](../../docs/design-execution.md). The test shows it for large results, and not for the lanes.
+**How it showed.** It is known from [the design of admission](../../training/README.md). The test shows it for large results, and not for the lanes.
 
 **Cause.** One user holds only a share of each kind of slot, but keeps it for as long as the client goes on reading, however slowly.
 

@@ -12,7 +12,7 @@
 **Cause.** The numbering grouped the whole source by all its columns, vectors included.
 
 **Fix.** A job first finds the hashes that come twice, which reads no stored vector. All other rows are handed over where they are read, as without a holdout. The rest pass a counter, whose key is the row's hash and a SHA-256 digest of its values.
-So rows that only share a hash are counted apart, no row stands in for another, and nothing but keys is held. Both steps are cut into ranges of hashes that fit in memory. [The design page](../../docs/design-execution.md#held-out-rows) has more.
+So rows that only share a hash are counted apart, no row stands in for another, and nothing but keys is held. Both steps are cut into ranges of hashes that fit in memory. [The design page](../../training/README.md#held-out-rows) has more.
 On the same nodes that job now took 9 s. With every row twice, which is 1.25 GB of vectors, it took 76 s on an overloaded machine. The tests look at what is read and at the ranges, and not at real memory. The first fails if the numbering scans all vectors; the others were not run without the fix.
 A first try found the hashes with a `GROUP BY`, and trusted it to spill. On those nodes it ran out of memory at 30 million different rows. The ranges took four scans for 20 million, and none failed.
 

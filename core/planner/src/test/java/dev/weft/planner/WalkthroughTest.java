@@ -26,13 +26,13 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /**
- * Takes the model on the page {@code docs/life-of-a-train.md} through every form, and compares each with the block that
+ * Takes the model on the page {@code core/README.md} through every form, and compares each with the block that
  * the page shows for it. With -Dgolden.rewrite=true the page takes the new output; check that its prose still holds.
  * That saves editing by hand after an intended change, and is off because the page then cannot be found wrong. See
  * CONTRIBUTING.md.
  */
 final class WalkthroughTest {
-    private static final Path PAGE = Path.of("../../docs/life-of-a-train.md");
+    private static final Path PAGE = Path.of("../../core/README.md");
     private static final Pattern PRINTED = Pattern.compile("(?s)(<!-- printed: ([\\w ]+) -->\n```text\n).*?```");
     private static final Signature SIGNATURE = new Signature(4, 3, 1, 0, Map.of("learning_rate", 0.1));
 

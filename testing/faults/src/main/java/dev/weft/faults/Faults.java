@@ -176,7 +176,7 @@ public final class Faults implements Callable<Integer> {
 
     /**
      * This puts the sampling of a source under faults; the gain is coverage, not speed. It is off because the usual
-     * source is small. Turn it on after a change to the feed. See docs/guarantees.md.
+     * source is small. Turn it on after a change to the feed. See journal/feed.md.
      */
     @Option(names = "--bulk-rows", description = "More rows for the source. With over two million, it is sampled.")
     private int bulkRows;

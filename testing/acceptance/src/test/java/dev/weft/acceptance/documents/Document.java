@@ -26,6 +26,19 @@ record Document(Path path) {
         return documents;
     }
 
+    /** The documents of the root, the manual and the journal, and those that lie beside the code. */
+    static List<Document> all() throws IOException {
+        List<Document> documents = new ArrayList<>(in(".", "docs", "journal", "journal/bugs", "journal/runs"));
+        try (Stream<Path> paths = Files.walk(ROOT, 2)) {
+            paths.filter(folder -> Files.exists(folder.resolve("README.md")))
+                    .map(folder -> new Document(ROOT.relativize(folder.resolve("README.md"))))
+                    .filter(readme ->
+                            !documents.contains(readme) && !readme.path().startsWith("build"))
+                    .forEach(documents::add);
+        }
+        return documents;
+    }
+
     String text() {
         try {
             return Files.readString(ROOT.resolve(path));

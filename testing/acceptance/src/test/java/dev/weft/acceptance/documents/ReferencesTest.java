@@ -1,5 +1,8 @@
 package dev.weft.acceptance.documents;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,8 +18,11 @@ import org.junit.jupiter.api.Test;
 /** What the documents point at must be there, also after a move or a new heading. */
 final class ReferencesTest {
     private static final String BUGS = "journal/bugs";
-    private static final Pattern BUG_LINK = Pattern.compile("]\\(" + BUGS + "/([a-z0-9-]+)\\.md\\)");
+    private static final Pattern BUG_LINK = Pattern.compile("]\\((?:\\.\\./)?" + BUGS + "/([a-z0-9-]+)\\.md\\)");
     private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\(\\s*value = \"([^\"]+)\"");
+    private static final Pattern GRAVE = Pattern.compile("Class:\\*\\* (LOSS|WRONG|HOLE)");
+    private static final Pattern COMMIT = Pattern.compile("\\b(?=\\d*[a-f])(?=[a-f]*\\d)([0-9a-f]{7,8})\\b");
+    private static final Pattern WORD = Pattern.compile("(\\S+)");
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
     private static final Pattern EMPTY_TABLE = Pattern.compile("(?m)^(\\|[-:|]+\\|)$(?!\\n\\|)");
@@ -25,7 +32,7 @@ final class ReferencesTest {
     @Test
     void linksLeadToAFileAndAHeading() throws IOException {
         List<String> broken = new ArrayList<>();
-        for (Document document : Document.in(".", "docs", "journal", BUGS)) {
+        for (Document document : Document.all()) {
             document.find(LINK).stream()
                     .filter(link -> !leadsSomewhere(document, link))
                     .forEach(link -> broken.add(document + ": " + link));
@@ -33,12 +40,11 @@ final class ReferencesTest {
         assertThat(broken).isEmpty();
     }
 
-    /** The journal is left out, since it also tells of code that is gone. */
     @Test
     void theClassesThatTheyNameExist() throws IOException {
         List<Path> sources = sources();
         List<String> missing = new ArrayList<>();
-        for (Document document : Document.in(".", "docs")) {
+        for (Document document : current()) {
             document.find(CLASS).stream()
                     .filter(name -> sources.stream().noneMatch(file -> file.endsWith(name.replace('.', '/') + ".java")))
                     .forEach(name -> missing.add(document + ": " + name));
@@ -48,7 +54,7 @@ final class ReferencesTest {
 
     @Test
     void everyTableHasRows() throws IOException {
-        assertThat(Document.in(".", "docs", "journal", BUGS))
+        assertThat(Document.all())
                 .filteredOn(document -> !document.find(EMPTY_TABLE).isEmpty())
                 .isEmpty();
     }
@@ -69,19 +75,44 @@ final class ReferencesTest {
     }
 
     @Test
-    void eachOpenBugHasATestThatShowsItAndALineInTheReadme() throws IOException {
-        List<String> open = Document.in(BUGS).stream()
+    void eachOpenBugHasATestThatShowsItAndALineAmongTheKnownIssues() throws IOException {
+        Map<Boolean, List<String>> openByGravity = Document.in(BUGS).stream()
                 .filter(bug -> bug.text().contains("**State:** open"))
-                .map(bug -> bug.path().getFileName().toString().replace(".md", ""))
-                .toList();
+                .collect(partitioningBy(
+                        bug -> !bug.find(GRAVE).isEmpty(),
+                        mapping(bug -> bug.path().getFileName().toString().replace(".md", ""), toList())));
         List<String> shown = sources().stream()
                 .flatMap(source -> new Document(source).find(KNOWN_BUG).stream())
                 .toList();
 
-        assertThat(shown).as("the tests that are expected to fail").hasSameElementsAs(open);
+        assertThat(shown)
+                .as("the tests that are expected to fail")
+                .hasSameElementsAs(
+                        openByGravity.values().stream().flatMap(List::stream).toList());
         assertThat(new Document(Path.of("README.md")).find(BUG_LINK))
-                .as("the README's known issues")
-                .hasSameElementsAs(open);
+                .as("the README's known issues, which can lose data or give a wrong answer")
+                .containsExactlyInAnyOrderElementsOf(openByGravity.get(true));
+        assertThat(new Document(Path.of("docs/known-issues.md")).find(BUG_LINK))
+                .as("the other known issues")
+                .containsExactlyInAnyOrderElementsOf(openByGravity.get(false));
+    }
+
+    /** History belongs in the changelog and the journal. */
+    @Test
+    void theManualIsShortAndNamesNoCommit() throws IOException {
+        List<Document> manual = new ArrayList<>(Document.in("docs"));
+        manual.add(new Document(Path.of("README.md")));
+
+        assertThat(manual).filteredOn(page -> !page.find(COMMIT).isEmpty()).isEmpty();
+        assertThat(manual.stream().mapToInt(page -> page.find(WORD).size()).sum())
+                .isLessThan(45_000);
+    }
+
+    /** The journal is left out, since it also tells of code that is gone. */
+    private static List<Document> current() throws IOException {
+        return Document.all().stream()
+                .filter(document -> !document.path().startsWith("journal"))
+                .toList();
     }
 
     private static boolean leadsSomewhere(Document from, String link) {

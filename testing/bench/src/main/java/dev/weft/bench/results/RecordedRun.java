@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One file of {@code docs/results}. */
+/** One file of {@code journal/runs}. */
 record RecordedRun(String file, JsonNode figures) {
     /** Reads the runs in a folder, oldest first. A file's name begins with the time at which its run ended. */
     static List<RecordedRun> allIn(Path folder) throws IOException {

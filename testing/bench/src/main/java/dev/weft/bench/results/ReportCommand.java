@@ -14,7 +14,7 @@ public final class ReportCommand implements Callable<Integer> {
     /** The first release, which later runs are compared with. */
     private static final String BASELINE = "93ebad7";
 
-    @CommandLine.Parameters(description = "Such as docs/results.")
+    @CommandLine.Parameters(description = "Such as journal/runs.")
     Path folder;
 
     @Override

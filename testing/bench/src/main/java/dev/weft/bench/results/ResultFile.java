@@ -16,11 +16,11 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
-/** The options by which a benchmark records its run, as one JSON file of the kind that {@code docs/results} holds. */
+/** The options by which a benchmark records its run, as one JSON file of the kind that {@code journal/runs} holds. */
 public final class ResultFile {
     @CommandLine.Option(
             names = "--results",
-            description = "Write the run to a new JSON file in this folder, such as docs/results.")
+            description = "Write the run to a new JSON file in this folder, such as journal/runs.")
     Path folder;
 
     @CommandLine.Option(

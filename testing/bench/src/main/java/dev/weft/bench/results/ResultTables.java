@@ -32,9 +32,9 @@ final class ResultTables {
     private static final String INTRODUCTION = """
             # Recorded runs
 
-            Each file here is one run, with its commit, command, seed, machines and every figure. `weft bench ... --results docs/results` writes such a file,
-            and `weft bench report docs/results` makes this page and its picture from them, so do not edit either by hand.
-            [The benchmarks](../benchmarks.md) explain the figures, and [real machines](../real-machines.md) discusses the runs on clusters.
+            Each file here is one run, with its commit, command, seed, machines and every figure. `weft bench ... --results journal/runs` writes such a file,
+            and `weft bench report journal/runs` makes this page and its picture from them, so do not edit either by hand.
+            [The benchmarks](../../docs/benchmarks.md) explain the figures, and [real machines](../runs-on-real-machines.md) discusses the runs on clusters.
 
             ![Goodput on each cluster](scaling.svg)
             """;

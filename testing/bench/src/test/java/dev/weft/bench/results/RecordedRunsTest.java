@@ -8,13 +8,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RecordedRunsTest {
-    private static final Path FOLDER = Path.of("../../docs/results");
+    private static final Path FOLDER = Path.of("../../journal/runs");
 
     @Test
     void theTablesAndThePictureAreThoseOfTheRecordedRuns() throws IOException {
         ReportCommand.pages(FOLDER)
                 .forEach((name, text) -> assertThat(FOLDER.resolve(name))
-                        .as("run weft bench report docs/results")
+                        .as("run weft bench report journal/runs")
                         .hasContent(text));
     }
 

@@ -67,7 +67,7 @@ public record ListenerSettings(
         }
         if (passwords && self.gateway()) {
             // Trino's own pages show queries and their plans. They are off where passwords are asked, since the console
-            // is what follows Weft's grants. Use that there. See docs/design-cluster.md.
+            // is what follows Weft's grants. Use that there. See cluster/README.md.
             properties.put("web-ui.enabled", "false");
         }
         try {

@@ -1,14 +1,17 @@
-# Benchmarks on real machines
+# Runs on real machines
 
-The [rules and the one-machine results](benchmarks.md) apply here too. Goodput is 6 x parameters x committed samples a
+This is the record of the benchmarks up to 19a2af73, as it stood in the manual. [Today's figures](../docs/benchmarks.md) are there.
+
+
+The [rules and the one-machine results](../docs/benchmarks.md) apply here too. Goodput is 6 x parameters x committed samples a
 second, as a share of what OpenBLAS does on all workers with every core busy.
 
 **The machines.** Workers are AMD EPYC virtual machines with one core and 4 GiB, unless stated, on a tunnelled network. They share their
 cores with strangers and with each other: OpenBLAS gave a mean of 135 to 200 GFLOP/s, depending on the hour, and a byte sent and received
 cost about 12 ns of processor time. Gateways are dedicated, with 4 cores, or 8 for `full` and most of `quarter`, and are not counted in the peak.
 
-**Every run on this page is from before the fixes that followed ad0d0f4c,** and none has been repeated. [Some of those cost speed](upgrading.md#what-the-fixes-cost).
-In the README's table, the float32 figures for 400 machines, and those beside PyTorch for 25 machines of one core, are of [the first release](#the-first-release). No figure there or here [skips zeros](../journal/skipping-zeros.md).
+**Every run on this page is from before the fixes that followed ad0d0f4c,** and none has been repeated. [Some of those cost speed](the-fixes.md#what-they-cost-in-speed).
+In the README's table, the float32 figures for 400 machines, and those beside PyTorch for 25 machines of one core, are of [the first release](#the-first-release). No figure there or here [skips zeros](skipping-zeros.md).
 
 ## Mixed precision, against the first release
 
@@ -26,7 +29,7 @@ The first release is 93ebad7. It ran in turn with 38843a5 on the same machines, 
 
 **Every target for speed is missed.** That for bytes, at most half of the first release's on `full`, is met. The hosts were busy: a core reached 138 to 156 GFLOP/s, where a quiet one reaches over 200.
 In each of the three pairs that we compared, one of each size, every training loss of the mixed run was within 0.2% of float32's. Those runs lasted only 13 to 69 iterations.
-[The recorded runs](results/README.md) have every figure.
+[The recorded runs](runs/README.md) have every figure.
 
 | A mixed run | Seconds an iteration | Arithmetic | Links | Slowest node | Round trip | GB sent |
 |---|--:|--:|--:|--:|--:|--:|
@@ -35,11 +38,11 @@ In each of the three pairs that we compared, one of each size, every training lo
 | 25 of four cores | 2.4 | 1.65 | 0.42 | 0.29 | 0.08 | 2.2 |
 
 The largest loss that remains on `full` is the wait for whichever node is slowest in each iteration, and next come the links. In the simulator, moving work within
-an iteration [wins back little of that wait](../journal/pipeline-simulator.md#why-moving-work-within-an-iteration-gains-so-little), so we have not built it. The simulator was
-[too hopeful about these runs](../journal/pipeline-simulator.md#the-simulator), by 17 to 22%. After the run of `full`, `system.trace` had operations of at least four iterations for every one of the 400 nodes.
-[The provisional update](../journal/provisional-update.md) and the skipping of zeros have not been timed on clusters of these sizes.
+an iteration [wins back little of that wait](pipeline-simulator.md#why-moving-work-within-an-iteration-gains-so-little), so we have not built it. The simulator was
+[too hopeful about these runs](pipeline-simulator.md#the-simulator), by 17 to 22%. After the run of `full`, `system.trace` had operations of at least four iterations for every one of the 400 nodes.
+[The provisional update](provisional-update.md) and the skipping of zeros have not been timed on clusters of these sizes.
 
-**Float32 was last compared at f81ab47,** before [the hops were shortened](../journal/round-trip.md), in three rounds on one set of machines. It gave the first release's fingerprints, and was no faster.
+**Float32 was last compared at f81ab47,** before [the hops were shortened](round-trip.md), in three rounds on one set of machines. It gave the first release's fingerprints, and was no faster.
 The peaks of those runs were entered into their files afterwards.
 
 | Cluster | 93ebad7 | f81ab47, float32 | Median over 93ebad7's | Target | f81ab47, mixed |
@@ -80,14 +83,14 @@ These are single runs of `rack` in mixed precision with `holdout = 0.1`, on the 
 | What the job's first check delayed it by | 0c51c88 | 32,768 | 31 | With the draw. The check took 45 s beside training |
 | What a third copy of 1.5 GB delayed it by | 0c51c88 | | at most 1.6 | The copy took 3.4 s. One is made every six minutes, so it costs under 0.5% |
 
-On this network, scoring a row costs as much as training on it, since [scoring sends activations in float32](../journal/scoring.md#what-a-large-models-held-out-rows-cost). So the default sample is now
+On this network, scoring a row costs as much as training on it, since [scoring sends activations in float32](scoring.md#what-a-large-models-held-out-rows-cost). So the default sample is now
 three batches, here 24,576 rows, every 100 iterations. **We have not run that default.** In proportion, its checks cost 3.3% of the job, and judging takes 22 s on the first night and a minute on later ones, which
 score three times. That is 3% of a job of half an hour.
 
 ### Too many analysts
 
-[`weft bench overload`](benchmarks.md#overload) offers 1, 3 and 10 times what the cluster can serve beside training. On `rack` there were three dedicated gateways. The local clusters
-have four nodes, each pinned to one core. Each row is one run, and [the recorded runs](results/README.md) have every figure. Bold figures miss their target.
+[`weft bench overload`](runs-on-one-machine.md#overload) offers 1, 3 and 10 times what the cluster can serve beside training. On `rack` there were three dedicated gateways. The local clusters
+have four nodes, each pinned to one core. Each row is one run, and [the recorded runs](runs/README.md) have every figure. Bold figures miss their target.
 
 | Cluster | Commit | Each load | Served a second | Least over best | Lookups' p99 | Training, of its speed under a light load | and of its speed alone | New attempts | Open 10 s later |
 |---|---|--:|---|--:|--:|--:|--:|--:|--:|
@@ -100,7 +103,7 @@ have four nodes, each pinned to one core. Each row is one run, and [the recorded
 | The same on another idle EPYC | 48db7e2 | 48 s | 3.5; 4.7; 4.0 | **75%** | **2.40 s** | 76% | 66% | 0 | 0 |
 | Local, three gateways that train, on the Xeon | 48db7e2 | 32 s | 1.6; 1.7; 1.7 | 93% | 0.51 s | 84% | 67% | 0 | **2** |
 
-No run had a wrong answer or a change of leader. Queries used to take half of some nodes despite their quota, and [the journal](../journal/analysts.md#what-the-quota-did-not-see) says why.
+No run had a wrong answer or a change of leader. Queries used to take half of some nodes despite their quota, and [the journal](analysts.md#what-the-quota-did-not-see) says why.
 **The price of holding them to it is that a cluster that trains serves a quarter to a half as many small joins as it did.**
 
 - The run on `rack` at 48db7e2 is shorter than prescribed, and its source had a tenth of the size. Its loads hold only seven iterations each, and its 12 s after the load ran at 82% of the speed before it.
@@ -139,13 +142,13 @@ Two machines of four cores and 16 GiB each held both copies of a source, which f
 |---|--:|--:|--:|--:|--:|
 | One table of 140 plain columns | 6.3 | 23, 18 | 25, 24 | 5 to 6 minutes | 6 to 7 minutes |
 | 100 million shipments, joined to the aggregates of 400 million readings and to two other tables | 3.8 | 153, 141 | 130, 135 | 63 to 68 minutes | 58 to 60 minutes |
-| The same at 3ea9cde, before [slices](../journal/source-slices.md), once and on other machines | 3.8 | 234 | 172 | Would run out of memory | |
+| The same at 3ea9cde, before [slices](source-slices.md), once and on other machines | 3.8 | 234 | 172 | Would run out of memory | |
 
-**Finding new keys takes no time at any size,** since [there is no such step](embeddings.md#which-key-has-which-vector).
+**Finding new keys takes no time at any size,** since [there is no such step](../docs/embeddings.md#which-key-has-which-vector).
 
 The last two columns are in proportion to the bytes; that size was not run. Much of these tables may have been in the page cache, and the wide one needs a disk that reads 300 MB/s. They also assume that the speeds of many nodes add up, which two machines cannot show.
 The joined source is read in slices of a fixed size, eight here, so its memory does not grow with it. At 100 GB a node it would have 1.3 billion shipments on each. Its hour is paid at the start of every job, and again for each
-sixteenth of the source that the job draws, so a small network would spend most of its night waiting. [Store such a join in a table](training-data.md#batches) and append to it.
+sixteenth of the source that the job draws, so a small network would spend most of its night waiting. [Store such a join in a table](../docs/training-data.md#batches) and append to it.
 
 ## The first release
 
@@ -160,7 +163,7 @@ became it, so those runs cannot be repeated exactly.
 
 ### Against the targets
 
-The fault-free runs since [tiles shift between iterations](../journal/shifting-tiles.md), with sources of the prescribed size:
+The fault-free runs since [tiles shift between iterations](shifting-tiles.md), with sources of the prescribed size:
 
 | Workload | Target | Whole statement | Steady | |
 |---|--:|--:|--:|---|
@@ -189,7 +192,7 @@ and the others just before the cluster was started. The three runs of `quarter` 
 | rack | 7879f4c | 536 | 3,550* | 490 | 31.0% | 590 | 37.4% | Two nodes killed, 270 s apart. The same fingerprint |
 | rack | 0692e46 | 492 | 3,368 | 583 | 39.0% | 645 | 43.1% | Other machines, one gateway |
 | rack | 0692e46 | 548 | 3,480 | 554 | 35.8% | 579 | 37.4% | One gateway, 250 MB a worker. One node shared its core with a busy loop for 330 s |
-| rack | 0692e46 | 430 | 3,373 | 419 | 27.9% | 484 | 32.3% | Adam, 250 MB a worker, one gateway of one core. The planner chose its slower mode for scarce memory, though nodes then held only 0.6 GB; [it no longer does](../journal/short-of-memory.md) |
+| rack | 0692e46 | 430 | 3,373 | 419 | 27.9% | 484 | 32.3% | Adam, 250 MB a worker, one gateway of one core. The planner chose its slower mode for scarce memory, though nodes then held only 0.6 GB; [it no longer does](short-of-memory.md) |
 | rack | 6083aae, a draft | 243 | 5,012 | 942 | 42.3% | 985 | 44.2% | Quiet machines, one gateway, 250 MB a worker |
 | rack | ecb9303 | 305 | 4,429 | 753 | 38.3% | 862 | 43.8% | A kernel was compiled again in the first iteration, which cost 17 s |
 | rack | 2efc9e7 | 361 | 4,014 | 749 | 42.0% | 819 | 45.9% | The same machines. Fingerprint d52fb15e25b4b7cf |
@@ -251,8 +254,8 @@ Seconds an iteration, from `EXPLAIN ANALYZE`, after the shares had been evened o
 | full, 8c953d3, micro-batches of 128 | 6.1 | 0.2 | 3.3 | 9.6 | 13.8 | 18.9 |
 
 The mean node does the same at every size, and would give about 53%. What grows with the cluster is the wait for
-[whichever node is slowest at the moment](../journal/slow-nodes.md), and at 400 nodes a micro-batch's round trip through
-the [chains of partial sums](../journal/chained-sums.md): the way back alone took 3.3 s with micro-batches of 128 rows.
+[whichever node is slowest at the moment](slow-nodes.md), and at 400 nodes a micro-batch's round trip through
+the [chains of partial sums](chained-sums.md): the way back alone took 3.3 s with micro-batches of 128 rows.
 At 2efc9e7 products took 5.1, 5.6 and 5.9 s at the three sizes, and iterations 10.3, 12.8 and 17.0 s.
 In that run of 400 the driver found, before each iteration, that some node had drifted to 15 to 18 s, and evened the shares out to
 13.5 to 14.6 s; by the next iteration another had drifted. Work would have to move within an iteration to do better.
@@ -275,7 +278,7 @@ its three copies. The model has 60 million parameters, 15 million a worker, and 
 
     weft bench rack --server URL --workers 4 --width 2440 --megabytes 6000 --seed 7 --iterations 6
 
-| Seconds, every run | Reading every vector, before 95137dd | [By stored hashes](../journal/feed.md#drawing-rows-without-reading-them), 95137dd to 95ce15e |
+| Seconds, every run | Reading every vector, before 95137dd | [By stored hashes](feed.md#drawing-rows-without-reading-them), 95137dd to 95ce15e |
 |---|--:|--:|
 | Sampling for the first 6 iterations, while version 0 is made and saved | 26.4, 24.0 | 10.1, 12.2 |
 | That `TRAIN`, whole | 73.5, 75.6 | 52.3, 64.3 |
@@ -306,7 +309,7 @@ errors, and every answer checked and right. One run; milliseconds, p50 / p99 / w
 | Model reads and scoring | 127 / 545 / 545 | 218 / 859 / 859 | 1.6 |
 
 Training kept 84% of its speed. The lookups' p99 is that of the burst, which the gateways' processors limit; the phase without
-training comes first, when they are colder. At f6c49cc, before [tasks left HTTP](../journal/tasks-without-http.md), it was 933 and 1,135 ms, which missed the target of 1 s, and training kept 94%.
+training comes first, when they are colder. At f6c49cc, before [tasks left HTTP](tasks-without-http.md), it was 933 and 1,135 ms, which missed the target of 1 s, and training kept 94%.
 
 The same command without `--train`, at 517acff, beside a running job, with a worker and then a gateway killed and restarted: no wrong answer
 among 789 statements. The worker's death failed none. The gateway's failed 45, whose clients lost their connection to it, and each succeeded on
@@ -316,7 +319,7 @@ statements, and scans that were under way took up to 48 s.
 
 `--find-rate` on `rack` at f6c49cc, 15 s at each rate and with no burst: the lookups' p99 was 0.5 s at 40 queries a second and 4.4 s at 80. Scans fall
 behind sooner: their median was 0.9 s at 20 and 21 s at 40, as they queue for their share of the training nodes. That was not repeated on
-real machines. On one machine the highest rate has since [gone from 80 to 120](../journal/tasks-without-http.md#figures) (5096d4a, and a build shortly before 8b4b8f5).
+real machines. On one machine the highest rate has since [gone from 80 to 120](tasks-without-http.md#figures) (5096d4a, and a build shortly before 8b4b8f5).
 
 `--aggregate` over 98 million rows on 400 training workers, at 2efc9e7, took a median of 0.63 s against a target of 1 s: 2.8 s the
 first time, and then nine times 0.53 to 0.75 s. At f6c49cc the median was 1.27 s.
