@@ -1,6 +1,6 @@
 # Mending Trino
 
-Trino 483 gives wrong answers to some plain SQL, and no newer release was to be had. [The table of cures](../docs/trino.md#mended-faults) says what each fault is. This page says why they are cured in this way.
+Trino 483 gives wrong answers to some plain SQL, and no newer release was to be had. [The table of cures](../sql/trino/README.md#mended-faults) says what each fault is. This page says why they are cured in this way.
 
 ## Where a cure goes
 

@@ -21,7 +21,7 @@ What the fixture lacks: a worker that is no gateway, encryption between nodes, a
 
 ## Documents that tests read
 Prose about code goes stale, so two pages are test data. `WalkthroughTest` prints the blocks of [the life of a `TRAIN`](../core/README.md), and `TrinoOverridesTest` checks
-the tables of [the overrides](../docs/trino.md) against a running engine and against our sources. Within a quarter of an hour of its arrival, the second had failed for three new private fields that nobody had listed.
+the tables of [the overrides](../sql/trino/README.md) against a running engine and against our sources. Within a quarter of an hour of its arrival, the second had failed for three new private fields that nobody had listed.
 
 ## Which look-alikes were merged
 

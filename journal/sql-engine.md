@@ -13,7 +13,7 @@ We also tried training with it. One layer's block join with no arithmetic took 1
 for an iteration whose arithmetic takes about 1 s. Planning the unrolled 12-layer network took Trino 6.8 s for one
 iteration and over 45 s for two, and Spark 6.7 s and 143 s. So training has its own planner and executor.
 
-The cost of embedding is that we use internal classes. The version is pinned, and they are used only in `sql.trino`; [one page](../docs/trino.md) lists every override.
+The cost of embedding is that we use internal classes. The version is pinned, and they are used only in `sql.trino`; [one page](../sql/trino/README.md) lists every override.
 
 ## What we replaced, and why
 

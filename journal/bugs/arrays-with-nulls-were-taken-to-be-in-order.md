@@ -11,7 +11,7 @@
 
 **Cause.** Trino turns such conditions into ranges of values and back, and turns `NOT <` into `>=`. Both assume one order of all values.
 
-**Fix.** Only `=` and `IN` over rows and arrays become ranges, and a negated order stays as it is written. The wrong answers were seen by hand before the fix, with the same conditions as the script's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Only `=` and `IN` over rows and arrays become ranges, and a negated order stays as it is written. The wrong answers were seen by hand before the fix, with the same conditions as the script's. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Other comparisons of rows and arrays no longer let a scan of an attached table skip anything.
 

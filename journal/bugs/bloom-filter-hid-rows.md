@@ -11,7 +11,7 @@
 
 **Cause.** The filter holds hashes of the stored bytes. Trino hashed the constant in the width of the SQL type, and a floating one by its bits.
 
-**Fix.** A whole number is looked up in both widths. Bloom filters of `real` and `double` columns are not used. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults), and is in the reader that both kinds of catalog use; only Iceberg was run. Those of ORC are never read.
+**Fix.** A whole number is looked up in both widths. Bloom filters of `real` and `double` columns are not used. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults), and is in the reader that both kinds of catalog use; only Iceberg was run. Those of ORC are never read.
 
 **Cost.** A bloom filter of whole numbers lets about twice as many row groups pass in vain, and one of floating numbers skips none.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The rule takes a NULL operand to match nothing.
 
-**Fix.** The rule skips such a `CASE`. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule skips such a `CASE`. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A rule skips the parsing, and casts the text itself.
 
-**Fix.** The rule skips maps, rows and JSON, and arrays of them. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule skips maps, rows and JSON, and arrays of them. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such a text is parsed twice. A map that is made in this way has its keys sorted, as one from any other JSON has.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino looked only at whether the two rows themselves can be NULL.
 
-**Fix.** `=` and `IN` over rows, arrays and maps may now be NULL. `TableSink` also refuses a NULL for a `NOT NULL` column, whatever the plan did. `TableSinkTest` fails without that check. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `=` and `IN` over rows, arrays and maps may now be NULL. `TableSink` also refuses a NULL for a `NOT NULL` column, whatever the plan did. `TableSinkTest` fails without that check. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `optimize` fails on a table into which the old fault has put such a NULL, until those rows are updated or deleted.
 

@@ -12,7 +12,7 @@
 
 **Cause.** The planner moves a cast from the column to the constant, and did not expect that the constant might not fit.
 
-**Fix.** With a constant that is over 50,000 years away, at either end, the comparison stays as written. That also mends a date compared with the first timestamp, with or without a zone. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** With a constant that is over 50,000 years away, at either end, the comparison stays as written. That also mends a date compared with the first timestamp, with or without a zone. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 A timestamp itself is compared with a date by making the date a timestamp, so `at < DATE '5881580-07-11'` still gives the clear error of that cast.
 
 **Cost.** Such a comparison skips no files.

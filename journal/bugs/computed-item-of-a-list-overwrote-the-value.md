@@ -11,7 +11,7 @@
 
 **Cause.** Trino compiles the items before it reserves its own variables, so they share them with the value that is looked for, and with the note that a NULL was met.
 
-**Fix.** Only constants stay in the compiled list, and other items are compared with `=`. The other generators that use such variables were read: those of rows, arrays, fields and names reserve theirs first. The wrong answers were seen by hand before the fix. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Only constants stay in the compiled list, and other items are compared with `=`. The other generators that use such variables were read: those of rows, arrays, fields and names reserve theirs first. The wrong answers were seen by hand before the fix. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None that was noticed.
 

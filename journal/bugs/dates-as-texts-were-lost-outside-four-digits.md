@@ -11,7 +11,7 @@
 
 **Cause.** Trino adds a range of texts to the filter, as if texts were in the order of their dates.
 
-**Fix.** Only `=` and `<>` give such a range. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Only `=` and `<>` give such a range. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `<`, `>` and `BETWEEN` on a text that is cast to a date skip no files by their statistics.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A decimal of up to 18 digits is first rounded to a double, which can be exactly that middle.
 
-**Fix.** Near the middle it is rounded once, from its digits. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Near the middle it is rounded once, from its digits. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** An older model's query that casts such a literal to a real is no longer [plain](older-batches-are-listed-from-mended-rows.md).
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino reads such a file in parts of 128 MB, and numbers the rows of each part from zero. It takes those numbers for positions in the file, both when it records a deletion and when it applies one.
 
-**Fix.** An Avro file is not cut into parts. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** An Avro file is not cut into parts. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** One thread reads each Avro file. A deletion that an earlier release recorded in a later part of a file has the wrong position for good: it takes a row of the first part, and the row that was meant comes back. Check such a table against a snapshot from before.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino computes an expression once if a query has it twice, and its comparison of two expressions overlooks those parts.
 
-**Fix.** They are compared too. The comparison of each kind of node in Trino's expressions and queries was read for more such parts. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** They are compared too. The comparison of each kind of node in Trino's expressions and queries was read for more such parts. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

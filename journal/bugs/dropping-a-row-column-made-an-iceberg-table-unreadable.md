@@ -11,7 +11,7 @@
 
 **Cause.** Files cannot be read without the fields by which they are partitioned. Trino refuses to drop such a field, but did not look inside a row.
 
-**Fix.** Every change of a schema is refused if it takes away a field of a present or earlier partitioning. That covers an enclosing field and a new type of the row too. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** Every change of a schema is refused if it takes away a field of a present or earlier partitioning. That covers an enclosing field and a new type of the row too. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Such a column goes only with `CREATE OR REPLACE TABLE`. A table that is already in this state is not repaired.
 

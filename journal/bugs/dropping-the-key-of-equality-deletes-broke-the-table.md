@@ -11,7 +11,7 @@
 
 **Cause.** Trino needs the column to apply those deletes, but does not look for them before it drops one.
 
-**Fix.** The drop is refused while the current snapshot has such a delete. `optimize` applies and removes them. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). Its test uses a folder, and was not run without the cure.
+**Fix.** The drop is refused while the current snapshot has such a delete. `optimize` applies and removes them. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). Its test uses a folder, and was not run without the cure.
 
 **Cost.** A drop reads the manifests of the table's deletes. A table that is already in this state is not repaired.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A partial aggregation was pushed below the join with no keys, and such an aggregation gives a row for no input.
 
-**Fix.** Only an aggregation that has keys is pushed. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Only an aggregation that has keys is pushed. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** An aggregation over a join without keys runs after the join.
 

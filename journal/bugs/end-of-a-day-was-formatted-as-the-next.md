@@ -11,7 +11,7 @@
 
 **Cause.** Both round to milliseconds first.
 
-**Fix.** They cut the rest off, as `date` and `millisecond` do. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** They cut the rest off, as `date` and `millisecond` do. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** The milliseconds that they print can be one less than before.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Both compilers of short lists switch on bits. One rule takes a value to be in a list that names it. A semi-join finds NaN identical to NaN, and `max` passes over it.
 
-**Fix.** Such lists are compared with `=`, and the rule skips types that can hold a NaN. For subqueries, `SubqueryComparisons` ranks NaN so that no comparison with it holds. The caveat in docs/tables.md is gone. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Such lists are compared with `=`, and the rule skips types that can hold a NaN. For subqueries, `SubqueryComparisons` ranks NaN so that no comparison with it holds. The caveat in docs/tables.md is gone. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `NOT IN` and `ALL` over a subquery of doubles compare small rows instead of numbers.
 

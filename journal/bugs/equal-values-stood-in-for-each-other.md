@@ -12,7 +12,7 @@ The same held for 0 and -0. And `hour(t) = 10` above `PARTITION BY t` or `GROUP 
 
 **Cause.** Trino lets a value stand in for any that is equal to it: it copies filters from one side of a join to the other, keeps only one of the two keys, and moves a filter on a key below its grouping.
 
-**Fix.** `EqualityMends` leaves all three undone for the types that have [such twins](../equal-values.md). Plain comparisons of a key still move below a grouping, since they cannot tell twins apart. The cures are listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `EqualityMends` leaves all three undone for the types that have [such twins](../equal-values.md). Plain comparisons of a key still move below a grouping, since they cannot tell twins apart. The cures are listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** In a join on doubles or on timestamps with zones, a filter on one side's key no longer narrows the other side's scan when the query is planned. The join's keys still do while it runs.
 A model whose source joins twins now reads each side's own value. If it was given the other side's before, it trains on to other bits than it would have.

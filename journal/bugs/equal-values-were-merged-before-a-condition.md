@@ -12,7 +12,7 @@ A subquery with `count(DISTINCT t)`, `GROUP BY t` or `ORDER BY ... LIMIT` went w
 
 **Cause.** Trino moves a subquery's conditions on the outer row above its grouping or limit, and part of a sum below a join. Either way rows are grouped by a column before the condition sees them.
 
-**Fix.** Neither is done if the condition may tell [twins](../equal-values.md) of that column apart. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Neither is done if the condition may tell [twins](../equal-values.md) of that column apart. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Other rules take over for `EXISTS`, for `count(DISTINCT ...)` and for an inner `LATERAL` that groups. A subquery with such a condition and `ORDER BY ... LIMIT`, or a scalar one that groups by that column, is now refused as unsupported, also if the column has no twins.
 

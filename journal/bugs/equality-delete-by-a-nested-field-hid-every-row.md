@@ -11,7 +11,7 @@
 
 **Cause.** Trino looks for the key among the top-level columns of both files, reads NULL on both sides, and takes that for a match. For the count it subtracts the number of keys from the number of rows.
 
-**Fix.** A file with such a delete is refused, with an error that says what to do. In a table with equality deletes, `DELETE` reads the rows that it takes. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder, and deletes in Avro.
+**Fix.** A file with such a delete is refused, with an error that says what to do. In a table with equality deletes, `DELETE` reads the rows that it takes. The cures are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder, and deletes in Avro.
 
 **Cost.** Such a table cannot be read until its writer has compacted it. A `DELETE` of whole partitions is slower beside equality deletes, and leaves the files until `optimize`.
 

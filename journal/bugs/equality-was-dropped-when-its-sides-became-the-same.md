@@ -11,7 +11,7 @@
 
 **Cause.** Trino collects the equalities of a condition into sets of equal expressions, and writes the condition anew from those. Two sides that differ only in equal columns become one member, and no comparison is left to be unknown.
 
-**Fix.** An equality of two computed values stays as it is written if they share a column, or if their type can hold a NULL or a NaN. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** An equality of two computed values stays as it is written if they share a column, or if their type can hold a NULL or a NaN. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Nothing is concluded from such an equality about the other side of a join.
 

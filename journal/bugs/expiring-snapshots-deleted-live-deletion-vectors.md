@@ -11,7 +11,7 @@
 
 **Cause.** All vectors of a statement share one Puffin file. Iceberg deleted the file of each vector that had been replaced, without looking for others in it.
 
-**Fix.** `expire_snapshots` deletes no file of vectors. They are known by the ending `.puffin`, which Trino and Iceberg's own writers give them. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** `expire_snapshots` deletes no file of vectors. They are known by the ending `.puffin`, which Trino and Iceberg's own writers give them. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Those that are no longer used stay until `remove_orphan_files` is run.
 

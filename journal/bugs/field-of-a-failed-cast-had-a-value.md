@@ -11,7 +11,7 @@
 
 **Cause.** The rule casts only the field that is asked for.
 
-**Fix.** It skips a row that is cast in this way. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** It skips a row that is cast in this way. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

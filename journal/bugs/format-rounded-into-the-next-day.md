@@ -11,7 +11,7 @@
 
 **Cause.** It rounds to nanoseconds, as [`date_format` did to milliseconds](end-of-a-day-was-formatted-as-the-next.md).
 
-**Fix.** What is finer is cut off, also for a timestamp with a zone and for a time of day. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** What is finer is cut off, also for a timestamp with a zone and for a time of day. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A rule replaces such a join with its other side, without looking at the join's condition.
 
-**Fix.** The rule skips a full join that has a condition. Its cases for the other kinds of join were read, and are right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule skips a full join that has a condition. Its cases for the other kinds of join were read, and are right. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino rounds the number with Java's own arithmetic, which first computes that power of ten and has no checkpoints. By reading, the casts of a text and of a `variant` do the same.
 
-**Fix.** These casts look at a long exponent first. What is too small for every decimal is zero, and what is too large fails. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). A text that spells out millions of digits was not tried.
+**Fix.** These casts look at a long exponent first. What is too small for every decimal is zero, and what is too large fails. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). A text that spells out millions of digits was not tried.
 
 **Cost.** A text is searched for an exponent before it is cast.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino leaves a condition that selects whole partitions to Iceberg, and does not test their rows. Iceberg compares in a total order, with NULL first and NaN last. Reading that code showed two cousins. Iceberg also tells -0.0 from 0.0, in partitions and in the bounds of files. And before 1970 it reads one partition beyond a range of times, because early writers put rows there.
 
-**Fix.** The condition that Iceberg is given rules NULL and NaN out, and names both zeros. A range of times with a bound in or before the first partition of 1970 is tested row by row. Both are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
+**Fix.** The condition that Iceberg is given rules NULL and NaN out, and names both zeros. A range of times with a bound in or before the first partition of 1970 is tested row by row. Both are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** A `DELETE` of such an early range reads its rows and writes delete files, and `optimize` refuses that range. Rows that were deleted wrongly are still in the snapshot before, until it expires.
 

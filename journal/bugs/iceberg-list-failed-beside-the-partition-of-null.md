@@ -11,7 +11,7 @@
 
 **Cause.** Iceberg looks each partition's value up in the list's set, and its set of texts fails if it is asked for NULL.
 
-**Fix.** That set answers that it does not hold NULL, which is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). A test for NULL in front of the list would not do, since a `DELETE` evaluates both sides of each `AND`. It holds for a catalog service too, since the same classes are mended, but only folders were run.
+**Fix.** That set answers that it does not hold NULL, which is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). A test for NULL in front of the list would not do, since a `DELETE` evaluates both sides of each `AND`. It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A partition's value goes from the writer to the commit as JSON, and readers take the column from that value. Trino read the text "Infinity" as 0, and -0.0 as a decimal. Its writer also put both zeros in one file. A change's commit made a set of the partitions that it had touched, and such a set cannot hold NaN.
 
-**Fix.** Floating values travel as texts, and are parsed. The writer tells partitions apart by their bits. A change looks for conflicts in [all that it has read](two-merges-inserted-one-key-into-two-partitions.md). These are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
+**Fix.** Floating values travel as texts, and are parsed. The writer tells partitions apart by their bits. A change looks for conflicts in [all that it has read](two-merges-inserted-one-key-into-two-partitions.md). These are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** Rows that were stored as 0.0 stay so.
 

@@ -12,7 +12,7 @@
 **Cause.** A semi-join asks whether rows are identical, not whether they are equal. The plan for a correlated `IN` took an unknown comparison of rows for false.
 
 **Fix.** `SubqueryComparisons` rewrites these before Trino does. Where only true counts, as in a plain `WHERE ... IN`, the semi-join stays and the subquery keeps only values that equal themselves. Elsewhere a join finds the pairs whose comparison is not false:
-values without NULLs meet by their hash, and the others meet all. The script also tries arrays, a correlated subquery, `= ALL`, `<> ANY`, an empty subquery, and a column that cannot be grouped by. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+values without NULLs meet by their hash, and the others meet all. The script also tries arrays, a correlated subquery, `= ALL`, `<> ANY`, an empty subquery, and a column that cannot be grouped by. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `NOT IN` over rows is a join and an aggregation instead of a semi-join, and each row that has a NULL field is compared with the whole other side. `ALL` and `ANY` over rows or arrays compare all pairs. Neither was timed.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The frame's bound is infinity minus infinity, which is NaN.
 
-**Fix.** `RangeFrames` puts the opposite infinity in its place. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `RangeFrames` puts the opposite infinity in its place. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** One more column for each edge of a range of doubles.
 

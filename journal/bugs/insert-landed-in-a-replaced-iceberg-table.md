@@ -11,7 +11,7 @@
 
 **Cause.** A replacement keeps the table's identity, and a column's number if its name stays. Iceberg applies an overtaken write to the newer table without comparing their schemas, and a rollback keeps the present schema.
 
-**Fix.** Both fail unless the files fit: each column has the same type or a wider one, no column has become `NOT NULL`, and the fields of their partitioning are there. A write that fits counts as the later of the two. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** Both fail unless the files fit: each column has the same type or a wider one, no column has become `NOT NULL`, and the fields of their partitioning are there. A write that fits counts as the later of the two. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Such a write must be sent again. An old snapshot that does not fit can still be copied, with `FOR VERSION AS OF`.
 

@@ -10,7 +10,7 @@
 **How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, and is NULL now, but a job of ad0d0f4c whose query has it was taken up again.
 
 **Cause.** The check that [refused to take up such a job](source-functions-depended-on-the-processor.md) knew only the functions whose last bit changed. An older release recorded nothing of a job's rows that they could be compared with, and
-[the mended faults](../../docs/trino.md#mended-faults) depend on types and values, so the query's text does not tell.
+[the mended faults](../../sql/trino/README.md#mended-faults) depend on types and values, so the query's text does not tell.
 
 **Fix.** Such a job first computes its latest version again, from the version that it started with, and goes on only if the fingerprint is the same. Its record then says so. Otherwise it fails, says why, and keeps its versions.
 The last interval alone would not have done, since one changed row of a large source leaves many batches as they were. This replaces the list of functions for jobs, and also covers vectors that shared a hash.

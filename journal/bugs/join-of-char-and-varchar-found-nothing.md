@@ -11,7 +11,7 @@
 
 **Cause.** The join's keys were turned into a filter on the CHAR column as if the cast to VARCHAR padded. It trims.
 
-**Fix.** No filter is made over a cast from CHAR. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** No filter is made over a cast from CHAR. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** The keys of such a join no longer let its scan skip files.
 

@@ -11,7 +11,7 @@
 
 **Cause.** They read each number that has a point as a double.
 
-**Fix.** `json_extract` and the other parts of type `json` spell a fraction as `json_parse` does, unless it is spelled as the cast of a double writes it, like `1.0E10`. Elsewhere a number that a double would change is read as a decimal, and a path returns and compares it as a `number`. All others are still doubles, so their results are as they were. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `json_extract` and the other parts of type `json` spell a fraction as `json_parse` does, unless it is spelled as the cast of a double writes it, like `1.0E10`. Elsewhere a number that a double would change is read as a decimal, and a path returns and compares it as a `number`. All others are still doubles, so their results are as they were. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 [A path's arithmetic](json-path-computes-with-doubles.md) and [the spelling of doubles](one-json-number-gets-two-spellings.md) were mended later. A `variant` still holds a double beyond 38 digits.
 
 **Cost.** Each fraction is parsed twice. `json_extract` gives `1.50` and `1E+2` where it gave `1.5` and `100.0`. `RETURNING boolean` of a long fraction counts as an error, since a `number` has no such cast.

@@ -11,7 +11,7 @@
 
 **Cause.** A rule fused `transform` with the parsing of the array, and never looked at the first argument. It also took the path for a constant.
 
-**Fix.** The rule is switched off. The script also tries a path from a column. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule is switched off. The script also tries a path from a column. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such an expression builds the array of JSON values first.
 

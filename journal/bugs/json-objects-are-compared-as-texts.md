@@ -11,7 +11,7 @@
 
 **Cause.** Trino compares JSON by its text, and counts on sorted keys. These kept the keys in the order that they came in.
 
-**Fix.** They sort their keys, at every depth, and keep both members of a key that comes twice. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). To compare by meaning would have kept the texts, but would give JSON [twins](../equal-values.md), and parse it for each hash.
+**Fix.** They sort their keys, at every depth, and keep both members of a key that comes twice. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). To compare by meaning would have kept the texts, but would give JSON [twins](../equal-values.md), and parse it for each hash.
 As before, one number in two spellings, such as `1.5` and `1.50`, makes two values of JSON, and `json_array_get` returns a string without its quotes, as Trino's manual warns.
 
 **Cost.** `json_extract` holds the keys of an object that it returns: on the smallest heap a million passed, and eight million were refused. Users get these texts with their keys in another order. A value that was stored unsorted stays so, and no longer equals the expression that made it until it has passed through `json_parse(json_format(...))`.

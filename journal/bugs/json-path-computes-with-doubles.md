@@ -12,7 +12,7 @@
 **Cause.** Trino's paths compute with doubles for every number that has a point. That fix handed them a double as before, and was exact only in what a path returned or compared.
 
 **Fix.** Each fraction of the input, and each whole number beyond a bigint, is an exact ratio while a path computes or compares. Short fractions are too, since 0.1 + 0.2 was rounded as well. A double that meets such a number counts as the digits that it prints as.
-A result that a double holds is returned as one, so a result that was right is spelled as before. A step that needs over 2,000 digits is an error, which `ON ERROR` handles. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+A result that a double holds is returned as one, so a result that was right is spelled as before. A step that needs over 2,000 digits is an error, which `ON ERROR` handles. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 What still rounds: `double()`; a quotient that does not end, to 40 digits, and only as it is returned; and `json_value`, to its result's type, by way of a `number` of 200 digits. To refuse a third would have made it NULL under the default `NULL ON ERROR`.
 Where no such number takes part, the arithmetic is still SQL's, so 7 / 2 is 3. A fraction that is divided by zero is still infinite.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The cast between decimals of up to 18 digits multiplied without a check, and tested the precision afterwards.
 
-**Fix.** The cast fails if the product overflows. The script tries `INSERT`, `UPDATE`, `MERGE`, `TRY_CAST`, a negative value and an array. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The cast fails if the product overflows. The script tries `INSERT`, `UPDATE`, `MERGE`, `TRY_CAST`, a negative value and an array. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** One more multiplication in such a cast. Values that were stored wrongly stay as they are.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A quotient that needs all 128 bits is taken for a negative one. And the check of a precision goes by a magnitude, which the least bigint does not have.
 
-**Fix.** Both fail as other overflows do. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Both fail as other overflows do. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** An estimate in doubles for each division of wide decimals. It was not measured.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino takes a column that merely repeats another for that very column, also where one is the subquery's and the other the outer query's.
 
-**Fix.** Where NULLs can take the place of a subquery's row, such a column is kept apart by a cast to its own type. The wrong answer and the errors were seen by hand before the fix, with queries like the script's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Where NULLs can take the place of a subquery's row, such a column is kept apart by a cast to its own type. The wrong answer and the errors were seen by hand before the fix, with queries like the script's. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino does not support such a join, but one of its own checks fails before it comes to refuse it.
 
-**Fix.** It is refused with `NOT_SUPPORTED`, and the error says to write the condition with `ON`. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). `UNNEST` and `JSON_TABLE` with `USING` already had clear errors.
+**Fix.** It is refused with `NOT_SUPPORTED`, and the error says to write the condition with `ON`. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). `UNNEST` and `JSON_TABLE` with `USING` already had clear errors.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The multiple of 10 below such a number does not fit its type, and wrapped round to a great one.
 
-**Fix.** Such a bound skips no partition, and the rows are tested. Such a value is not written. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
+**Fix.** Such a bound skips no partition, and the rows are tested. Such a value is not written. The cures are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** The few lowest bigints are refused in such a column, as the lowest integers were. One that an earlier release or another program has stored [needed a fix of its own](stored-lowest-number-lies-in-a-positive-partition.md).
 

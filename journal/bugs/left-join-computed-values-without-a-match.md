@@ -11,7 +11,7 @@
 
 **Cause.** One rule pushed an aggregation without keys below the join. Another lifted the subquery's projection above it.
 
-**Fix.** The first rule skips a join without keys, also a right join. The plan of the second marks its matches, and gives other rows NULL. The rule for subqueries with aggregates applies only to inner joins, and is right. A lateral `DISTINCT` of an outer column, which failed with an internal error, is now refused as an unsupported correlation. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The first rule skips a join without keys, also a right join. The plan of the second marks its matches, and gives other rows NULL. The rule for subqueries with aggregates applies only to inner joins, and is right. A lateral `DISTINCT` of an outer column, which failed with an internal error, is now refused as an unsupported correlation. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None that was noticed.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino takes a grouping without aggregates for a `DISTINCT` when it moves a limit down.
 
-**Fix.** The limit stays above a grouping that has a total. Such groupings in `IN`, `EXISTS`, joins and set operations were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The limit stays above a grouping that has a total. Such groupings in `IN`, `EXISTS`, joins and set operations were right. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino removes the sort below a limit with ties, which sorts by itself. Two other rules count on that sort when they move an outer limit below the ties, or put it in their place.
 
-**Fix.** The outer limit stays outside. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The outer limit stays outside. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

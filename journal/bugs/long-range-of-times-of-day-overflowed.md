@@ -11,7 +11,7 @@
 
 **Cause.** [Times of day are compared as timestamps](range-frame-missed-rows-near-midnight-or-nan.md), which such an offset overflows.
 
-**Fix.** An offset counts as a day at most. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** An offset counts as a day at most. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The slice's end wrapped round.
 
-**Fix.** The length is at most the array's. Huge arguments of `substr`, `element_at`, `split_part` and `trim_array` were right. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The length is at most the array's. Huge arguments of `substr`, `element_at`, `split_part` and `trim_array` were right. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

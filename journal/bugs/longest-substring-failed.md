@@ -11,7 +11,7 @@
 
 **Cause.** Trino adds the start and the length in 32 bits.
 
-**Fix.** The length is at most the value's. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The length is at most the value's. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

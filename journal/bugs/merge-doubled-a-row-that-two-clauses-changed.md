@@ -12,7 +12,7 @@ These were seen in single statements on a stored table; the tests were not run w
 
 **Cause.** Trino looks for a repeated match among the pairs of a row and a clause's number, and counts "no clause" as one of those. Our connector took the second deletion of a row in silence.
 
-**Fix.** The plan looks among all changes of a matched row, and passes over source rows to which no clause applies, so the cure also holds for attached tables. It is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The plan looks among all changes of a matched row, and passes over source rows to which no clause applies, so the cure also holds for attached tables. It is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 `ChangeSink` also refuses to change a row twice, which no statement is known to reach any more.
 
 **Cost.** Such a `MERGE` now fails and changes nothing. Rows that one has doubled stay, and a `GROUP BY` of the key finds them.

@@ -11,7 +11,7 @@
 
 **Cause.** Trino subtracts what leaves the frame from a rounded sum, and adds bigints without a check.
 
-**Fix.** `WindowSums` replaces the six accumulators with ones that keep the sum exactly, and round it once. To add each frame up anew would have been simpler, but takes the square of the rows for wide frames. A sum of bigints that does not fit fails. The script also tries REAL, NaN, infinity and a shrinking frame. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `WindowSums` replaces the six accumulators with ones that keep the sum exactly, and round it once. To add each frame up anew would have been simpler, but takes the square of the rows for wide frames. A sum of bigints that does not fit fails. The script also tries REAL, NaN, infinity and a shrinking frame. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** A few more additions for each row, which were not timed. A window sum of doubles can differ from before in its last bits, since it is now the nearest double.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The comparison that [took different subqueries for one](different-subqueries-were-taken-for-one.md) sees only a list of a window's parts, in which a name stands for either. And it takes a field's name without quotes for capitals, whereas the type has it in small letters.
 
-**Fix.** Both are compared too. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Both are compared too. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

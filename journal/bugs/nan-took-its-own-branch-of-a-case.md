@@ -11,7 +11,7 @@
 
 **Cause.** The rule takes a branch that names the operand for certain to match.
 
-**Fix.** It skips a `CASE` of a type whose values need not equal themselves. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** It skips a `CASE` of a type whose values need not equal themselves. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

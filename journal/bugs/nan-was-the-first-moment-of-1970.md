@@ -11,7 +11,7 @@
 
 **Cause.** Java rounds NaN to 0.
 
-**Fix.** All three forms of the function fail for NaN, as they do for a number that is out of range, and `TRY` makes it NULL. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** All three forms of the function fail for NaN, as they do for a number that is out of range, and `TRY` makes it NULL. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** A query that had such a row now fails.
 

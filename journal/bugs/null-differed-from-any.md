@@ -11,7 +11,7 @@
 
 **Cause.** Trino writes `min = max AND a = max`, which is false whatever `a` is.
 
-**Fix.** `SubqueryComparisons` makes the answer unknown for a NULL unless the subquery is empty. The script also tries a correlated and an empty subquery. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `SubqueryComparisons` makes the answer unknown for a NULL unless the subquery is empty. The script also tries a correlated and an empty subquery. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

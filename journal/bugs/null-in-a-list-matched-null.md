@@ -11,7 +11,7 @@
 
 **Cause.** Trino rewrites consecutive values as a range, and wrote `x IS NULL OR range` for the NULL.
 
-**Fix.** The rule skips a list that has a NULL. Since the cure is in the rule itself, it also covers a NULL that comes from folding and ORs that become a list, which the script tries, with dates and decimals. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule skips a list that has a NULL. Since the cure is in the rule itself, it also covers a NULL that comes from folding and ORs that become a list, which the script tries, with dates and decimals. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such a list is no longer a range. Each node starts a second Java agent, which puts all these cures in place.
 

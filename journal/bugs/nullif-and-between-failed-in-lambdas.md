@@ -11,7 +11,7 @@
 
 **Cause.** Trino gives the value a name with a `Let`. A lambda captured that name as if it were a column, and a copy of a plan renamed only its uses.
 
-**Fix.** A lambda captures only what is free in it, and a copy renames the name too. The script also tries nested lambdas and a routine. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** A lambda captures only what is free in it, and a copy renames the name too. The script also tries nested lambdas and a routine. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

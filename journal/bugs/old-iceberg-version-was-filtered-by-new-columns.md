@@ -11,7 +11,7 @@
 
 **Cause.** Trino names the filter's columns as the old version does. Its estimates, and Iceberg's scan of the latest snapshot, look those names up in the present schema.
 
-**Fix.** Both are given a view of the table that has the schema of the version that is read. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** Both are given a view of the table that has the schema of the version that is read. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** The schema is parsed once more for each scan and estimate.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A batch is not stored, but drawn again by running the query. The check listed what it refused, and that was only the functions whose last bit changed.
 
-**Fix.** The check now lists what it allows. `PlainPlans` reads the query's plan, with its views and types, and knows those that none of [the faults](../../docs/trino.md#mended-faults) can have touched. Any other iteration of an older release is refused with a message.
+**Fix.** The check now lists what it allows. `PlainPlans` reads the query's plan, with its views and types, and knows those that none of [the faults](../../sql/trino/README.md#mended-faults) can have touched. Any other iteration of an older release is refused with a message.
 So is one among whose repeated rows [some share a hash](vectors-that-shared-a-hash-were-merged.md). `UpgradeTest` still gets the old batches of a plain query.
 Nine models were trained by ad0d0f4c and opened by this build. Before the fix, two with such a list, one of them in a view, listed other batches. Now those two, one with `ln` and a join are refused, and five plain ones list the same batches.
 

@@ -12,7 +12,7 @@
 **Cause.** Trino compares JSON by its text. `json_parse` spells a fraction as a decimal, `1.0E+10`, and the cast of a double spelled it `1.0E10`. `json_extract` kept the second spelling where it met it, so that a part of such a cast stayed equal to the cast of that part.
 
 **Fix.** Everything spells a number as `json_parse` does: `json_extract` and the other parts, the casts of doubles and reals at any depth and through a `variant`, `json_array`, `json_object`, `json_query`, and the load of a value that has a key twice.
-That spelling was chosen because literals and loads have it too, so most stored values stay equal to what made them. To compare by meaning would have given JSON [twins](../equal-values.md), and changed its hashes. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+That spelling was chosen because literals and loads have it too, so most stored values stay equal to what made them. To compare by meaning would have given JSON [twins](../equal-values.md), and changed its hashes. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 Other digits still make another value: `1.5` is not `1.50`, and the double 1e10, which is `1.0E+10`, is not `JSON '1e10'`.
 A path divides whole numbers as SQL does, so no fraction may newly turn into one. A whole double therefore keeps a point, as in `12345679.0`, and the text of `json_query` has `1.5E1` where `json_parse` gives `15`.
 

@@ -11,7 +11,7 @@
 
 **Cause.** ORC rounds a time's seconds towards 1970, and its reader takes one off again if there is a fraction. Trino's writer of instants saw only whole milliseconds as a fraction, and its reader any. In the last second of 1969 the seconds become zero, and the sign is lost.
 
-**Fix.** The reader of instants follows the writer, so files that exist are read rightly too. A time that would come back as another is refused. Files of other writers were not tried. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** The reader of instants follows the writer, so files that exist are read rightly too. A time that would come back as another is refused. Files of other writers were not tried. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** ORC refuses the last second of 1969, and a `timestamp(9)` before 1970 whose fraction is below a microsecond. Those that were stored earlier stay wrong.
 

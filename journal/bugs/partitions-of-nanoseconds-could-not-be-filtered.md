@@ -11,7 +11,7 @@
 
 **Cause.** Iceberg hands the values of an `IN` on to partitions as plain numbers, and takes those for microseconds. Trino computed the partition of a bound that no such timestamp can hold.
 
-**Fix.** The values are compared one by one. A range whose bound has no partition is tested row by row. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
+**Fix.** The values are compared one by one. A range whose bound has no partition is tested row by row. The cures are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** A long list of such times takes longer to test against each file.
 

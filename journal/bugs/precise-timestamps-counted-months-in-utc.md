@@ -11,7 +11,7 @@
 
 **Cause.** The function for precise timestamps ignores their zone.
 
-**Fix.** It calls the other function. About seventy functions, operators and casts of times were compared at three precisions, and agreed. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** It calls the other function. About seventy functions, operators and casts of times were compared at three precisions, and agreed. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino checks the query with its parameters, and stores its text without them.
 
-**Fix.** The statement is refused, and the old view stays. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The statement is refused, and the old view stays. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

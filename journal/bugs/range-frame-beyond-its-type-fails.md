@@ -13,7 +13,7 @@
 
 **Fix.** A bound that overflows is NULL, which the window takes to lie beyond every key. To stop at the type's last value would have put a row with that key into a frame that ends before it.
 `TRY` misses the overflows of dates and would hide other errors, so `FrameBounds` has a function of its own. A timestamp plus an interval now fails only if the sum is out of range, since a needless overflow would have been a wrong bound.
-The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). [Times of day](long-range-of-times-of-day-overflowed.md) were mended before.
+The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). [Times of day](long-range-of-times-of-day-overflowed.md) were mended before.
 
 **Cost.** Each bound is computed in a lambda, and each comparison with it first looks for NULL. One that overflows costs an exception. This was not measured.
 

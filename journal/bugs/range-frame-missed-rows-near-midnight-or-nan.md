@@ -11,7 +11,7 @@
 
 **Cause.** Trino compares the sorted keys with a bound that it computes for each row. A time of day wraps round at midnight. And NaN is sorted as the least number under `NULLS FIRST`, but was compared as the greatest.
 
-**Fix.** `RangeFrames` has times compared as timestamps of one day, and such numbers after a flag for NaN. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). Offsets of months, and the largest offsets of `ROWS`, `GROUPS`, `lead` and `ntile`, were right.
+**Fix.** `RangeFrames` has times compared as timestamps of one day, and such numbers after a flag for NaN. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). Offsets of months, and the largest offsets of `ROWS`, `GROUPS`, `lead` and `ntile`, were right.
 
 **Cost.** Two more columns for each edge of such a frame.
 

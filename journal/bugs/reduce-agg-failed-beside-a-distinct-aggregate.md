@@ -11,7 +11,7 @@
 
 **Cause.** A rule takes each argument of an aggregate for a column.
 
-**Fix.** It skips aggregates with lambdas. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** It skips aggregates with lambdas. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** A replacement keeps all earlier partitionings, and a column's number if its name stays. Iceberg applies each of them to the present schema as it loads a table, and to an old one as it reads that version.
 
-**Fix.** Such a replacement is refused before it writes anything. An old version is read without the partitionings that do not apply to it. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder.
+**Fix.** Such a replacement is refused before it writes anything. An old version is read without the partitionings that do not apply to it. The cures are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their tests use a folder.
 
 **Cost.** Such a column needs another name, or a new table. A table that is already in this state is not repaired.
 

@@ -11,7 +11,7 @@
 
 **Cause.** The default format is 2. Iceberg refuses to go back with an exception of no known kind, which was taken for a failure during the commit.
 
-**Fix.** It is refused beforehand, with an error that names the property to give. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). Its test uses a folder.
+**Fix.** It is refused beforehand, with an error that names the property to give. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). Its test uses a folder.
 
 **Cost.** None.
 

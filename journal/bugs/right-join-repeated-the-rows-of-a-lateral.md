@@ -11,7 +11,7 @@
 
 **Cause.** Trino plans these joins by pairing each left row with the right side's rows, which cannot show whether a right row has any match.
 
-**Fix.** In a right or full join the right side may not use the left row, so it is planned as a plain join. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** In a right or full join the right side may not use the left row, so it is planned as a plain join. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

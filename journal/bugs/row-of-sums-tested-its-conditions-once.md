@@ -11,7 +11,7 @@
 
 **Cause.** If all conditions use one column, Trino first groups and sums all rows by that column, and tests the conditions on the groups.
 
-**Fix.** The rule is switched off. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rule is switched off. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such a query evaluates each `CASE` for each row, as it does with three sums.
 

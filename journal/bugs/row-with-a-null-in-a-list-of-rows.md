@@ -11,7 +11,7 @@
 
 **Cause.** The compiled code looks a value up among the constants by its hash, and then guesses for a value that holds a NULL.
 
-**Fix.** Such a value is compared with each item. The constants go into an array for `contains`, which now answers NULL where it used to fail, so that long lists still compile. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Such a value is compared with each item. The constants go into an array for `contains`, which now answers NULL where it used to fail, so that long lists still compile. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Each row that holds a NULL is compared with the whole list. `contains` over rows or arrays with NULLs gives an answer instead of an error.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Parquet records only in a row's fields whether the row is there, and Trino read none of them.
 
-**Fix.** A change is refused if it leaves a row none of the fields that it had in some earlier schema. Where another program has made that change, reading the row from such a file fails. The cures are among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
+**Fix.** A change is refused if it leaves a row none of the fields that it had in some earlier schema. Where another program has made that change, reading the row from such a file fails. The cures are among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). They apply to a catalog service too, but their test uses a folder.
 
 **Cost.** The change is refused also if no such file is left, or the files are not Parquet. A new column can take the row's place.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino removes the sort below a limit with ties, which sorts by itself. But it drops a limit that takes all rows, and it shares the rows of any other among threads.
 
-**Fix.** The rows are sorted after the ties have been chosen. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The rows are sorted after the ties have been chosen. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** One more sort, of the rows that are kept.
 

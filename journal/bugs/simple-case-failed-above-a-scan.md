@@ -11,7 +11,7 @@
 
 **Cause.** When a projection is pushed into a scan, the columns get new names. Trino's search for their uses does not look at what a lambda captures, and a simple `CASE` compares through a lambda.
 
-**Fix.** For an expression that captures or names values, we list the uses of the columns ourselves. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** For an expression that captures or names values, we list the uses of the columns ourselves. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Parts of such an expression are not pushed into an attached table.
 

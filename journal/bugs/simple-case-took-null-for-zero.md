@@ -11,7 +11,7 @@
 
 **Cause.** The compiled code keeps whether the operand is NULL only in the flag that all expressions share, and a condition inside the branch clears it.
 
-**Fix.** A simple `CASE` is compiled as a searched one over a name for its operand, which has a flag of its own. The script's query was seen to go wrong by hand before the fix. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** A simple `CASE` is compiled as a searched one over a name for its operand, which has a flag of its own. The script's query was seen to go wrong by hand before the fix. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None that was noticed.
 

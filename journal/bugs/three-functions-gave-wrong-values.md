@@ -11,7 +11,7 @@
 
 **Cause.** A remainder where a modulus was needed, a matcher that reads its pattern by `char`s, and a shortcut for an empty array.
 
-**Fix.** Each has a cure of its own. The script also tries nine digits, escapes, CHAR, and NULL elements. The casts to a time with a zone were read, and use a modulus. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Each has a cure of its own. The script also tries nine digits, escapes, CHAR, and NULL elements. The casts to a time with a zone were read, and use a modulus. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `LIKE` with a character beyond the basic plane in its pattern uses a slower matcher.
 

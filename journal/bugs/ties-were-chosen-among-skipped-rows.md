@@ -11,7 +11,7 @@
 
 **Cause.** Trino moves a limit below an offset, also one with ties that goes by another order.
 
-**Fix.** A limit with ties stays above the offset. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** A limit with ties stays above the offset. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** `OFFSET` with `WITH TIES` sorts all rows, where it kept only the first.
 

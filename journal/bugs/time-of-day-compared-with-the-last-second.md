@@ -12,7 +12,7 @@
 **Cause.** The planner rounds the constant to the column's precision, and corrects for the direction of the rounding. A constant beyond the type's greatest value is dealt with before that, but Trino gives 24:00 as the greatest time. So one in the day's last second was rounded, to midnight.
 It also gives the least time as an `int`, so that `t > TIME '00:00:00.000'` failed with an internal error.
 
-**Fix.** The type now reports its true range. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The type now reports its true range. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

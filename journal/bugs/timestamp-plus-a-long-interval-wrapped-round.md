@@ -11,7 +11,7 @@
 
 **Cause.** These operators do not check for overflow.
 
-**Fix.** The difference is right, and the others fail. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The difference is right, and the others fail. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

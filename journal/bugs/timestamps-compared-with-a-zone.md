@@ -11,7 +11,7 @@
 
 **Cause.** Trino moves the cast from the column to the constant, also where the cast rounds or does not keep the order. Our earlier rewrite covered only more than six digits.
 
-**Fix.** The cast stays on the column if it rounds, or if the constant is within the length of a change of the clocks from that change. This replaces the earlier rewrite. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The cast stays on the column if it rounds, or if the constant is within the length of a change of the clocks from that change. This replaces the earlier rewrite. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such a comparison does not let a scan skip files.
 

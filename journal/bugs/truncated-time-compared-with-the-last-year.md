@@ -11,7 +11,7 @@
 
 **Cause.** A rule turns the comparison into one with the end of the constant's year, which lies beyond the type.
 
-**Fix.** With so far a constant the comparison stays as written. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** With so far a constant the comparison stays as written. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Trino removes `TRY` from around what cannot fail, and counts implicit casts and divisions by constants among that.
 
-**Fix.** `TRY` stays around any cast, and any function that can fail. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** `TRY` stays around any cast, and any function that can fail. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** A `TRY` that is not needed is kept more often.
 

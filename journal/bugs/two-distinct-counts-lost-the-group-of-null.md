@@ -11,7 +11,7 @@
 
 **Cause.** Where a connector allows it, as those of attached catalogs do, Trino computes each distinct aggregate in a scan of its own, and joins the results by `=` on their keys. That is not true of NULL or NaN.
 
-**Fix.** Only aggregates without keys are computed apart. The test's statement was seen to be wrong before the fix, by hand. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Only aggregates without keys are computed apart. The test's statement was seen to be wrong before the fix, by hand. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** Such a query over an attached table is planned as it is over one of Weft's own.
 

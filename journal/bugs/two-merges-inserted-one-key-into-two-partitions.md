@@ -11,7 +11,7 @@
 
 **Cause.** Trino looked for conflicting commits only in the partitions that a statement had written, not in those that it had read.
 
-**Fix.** Only the statement's condition on the table narrows that search. The cure is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
+**Fix.** Only the statement's condition on the table narrows that search. The cure is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs). It applies to a catalog service too, but its test uses a folder.
 
 **Cost.** Of two overlapping changes to different partitions, the later now fails, unless its `WHERE` or `ON` compares the table's columns with constants that rule the other's rows out.
 

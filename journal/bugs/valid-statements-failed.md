@@ -11,7 +11,7 @@
 
 **Cause.** The first had the cause of [NULLIF in lambdas](nullif-and-between-failed-in-lambdas.md). Each of the others was a fault of Trino's.
 
-**Fix.** Each has a cure of its own. The cousins were mended too: `TRY` around a cast of JSON to text and around `<` of arrays, `max_by` of arrays and maps, and the partitions of a write. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Each has a cure of its own. The cousins were mended too: `TRY` around a cast of JSON to text and around `<` of arrays, `max_by` of arrays and maps, and the partitions of a write. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

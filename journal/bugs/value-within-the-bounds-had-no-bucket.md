@@ -11,7 +11,7 @@
 
 **Cause.** The distance of the bounds overflows, as can its product with the number of buckets. By reading, rounding also put a value just below the upper bound beyond it.
 
-**Fix.** Such bounds are scaled down first, and a value within them gets one of the buckets within. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults). At the border of two buckets it is still the arithmetic of doubles that decides.
+**Fix.** Such bounds are scaled down first, and a value within them gets one of the buckets within. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). At the border of two buckets it is still the arithmetic of doubles that decides.
 
 **Cost.** None.
 

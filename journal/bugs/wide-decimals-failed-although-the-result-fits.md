@@ -11,7 +11,7 @@
 
 **Cause.** Trino holds the exact result in 128 bits before it rounds, and its tables of powers end too early.
 
-**Fix.** Values beyond those bounds are computed with Java's own decimals, or directly. A comparison still fails, with a clear error, if no decimal type holds both of its sides. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** Values beyond those bounds are computed with Java's own decimals, or directly. A comparison still fails, with a clear error, if no decimal type holds both of its sides. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** An estimate in doubles for each product of wide decimals. It was not measured.
 

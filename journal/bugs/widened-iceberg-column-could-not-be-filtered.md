@@ -11,7 +11,7 @@
 
 **Cause.** Trino decoded a file's bounds in the type that the column had at the last write, and compared them in its present type. Its reader of Parquet took the statistics of a double for doubles, whatever the file held.
 
-**Fix.** Both widen the bounds first. One is among [the connectors' mends](../../docs/trino.md#the-connectors-for-attached-catalogs), and the other in [the mended faults](../../docs/trino.md#mended-faults). It holds for a catalog service too, since the same classes are mended, but only folders were run.
+**Fix.** Both widen the bounds first. One is among [the connectors' mends](../../sql/trino/README.md#the-connectors-for-attached-catalogs), and the other in [the mended faults](../../sql/trino/README.md#mended-faults). It holds for a catalog service too, since the same classes are mended, but only folders were run.
 
 **Cost.** None that was measured.
 

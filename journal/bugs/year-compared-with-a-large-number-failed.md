@@ -11,7 +11,7 @@
 
 **Cause.** A rule turns the year into a range of dates, without asking whether there are any.
 
-**Fix.** The comparison then stays as it is written. The cure is listed in [the mended faults](../../docs/trino.md#mended-faults).
+**Fix.** The comparison then stays as it is written. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults).
 
 **Cost.** None.
 

@@ -40,12 +40,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Checks the tables of {@code docs/trino.md} in both directions: what they say of Trino must hold, and every replaced
+ * Checks the tables of {@code sql/trino/README.md} in both directions: what they say of Trino must hold, and every replaced
  * part and private field in our code must be listed. It starts one gateway's engine in this process, which also shows
  * that Trino still knows every configuration property that we set.
  */
 final class TrinoOverridesTest {
-    private static final Path PAGE = Path.of("../../docs/trino.md");
+    private static final Path PAGE = Path.of("../../sql/trino/README.md");
 
     private static Store store;
     private static SqlEngine engine;

@@ -47,7 +47,7 @@ final class MendingAgentTest {
 
     @Test
     void thePageListsEachMend() throws IOException {
-        String table = Files.readString(Path.of("../../docs/trino.md"))
+        String table = Files.readString(Path.of("../../sql/trino/README.md"))
                 .split("\n## Mended faults\n")[1]
                 .split("\n## ")[0];
         assertThat(replacements)
