@@ -56,6 +56,27 @@ final class SamplingTest {
         }
     }
 
+    /** The source has 4,800 different rows, and the id only tells their copies apart. */
+    @Test
+    void aSourceOfRepeatedRowsTrainsAsWellWithoutAnIdAsWithOne() {
+        sql.execute("""
+                CREATE TABLE trips AS
+                SELECT n, CAST(n %% 100 AS varchar) AS lane, n / 100 %% 24 AS hour, n / 2400 %% 100 < 5 + 3 * (n %% 10) + n / 100 %% 24 AS late
+                FROM TABLE(sequence(0, %d)) AS numbers(n)
+                """.formatted(ROWS - 1));
+        assertThat(lossOfTrips("", "lane, hour, late"))
+                .isCloseTo(lossOfTrips(", id = 'n'", "*"), withinPercentage(0.3));
+    }
+
+    private static double lossOfTrips(String options, String columns) {
+        sql.execute(
+                "CREATE OR REPLACE MODEL lateness WITH (label = 'late', hidden = ARRAY[16], batch_size = 1024, learning_rate = 0.003, seed = 3%s) AS SELECT %s FROM trips"
+                        .formatted(options, columns));
+        sql.execute("TRAIN MODEL lateness FOR 400 ITERATIONS");
+        return sql.doubleValue(
+                "SELECT log_loss FROM TABLE(evaluate('lateness', TABLE(SELECT * FROM trips WHERE n < 240000)))");
+    }
+
     @Test
     void weightsDependOnTheRowsAndNotOnTheirFilesOrOnHowTheRunIsCut() {
         sql.execute("CREATE TABLE scattered AS SELECT * FROM events ORDER BY x");

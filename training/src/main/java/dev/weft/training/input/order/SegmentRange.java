@@ -1,7 +1,7 @@
 package dev.weft.training.input.order;
 
 /**
- * Consecutive segments of a {@link Shuffle}, numbered on from one pass into the next.
+ * Consecutive segments of a {@link Shuffle}, numbered on from one pass into the next. None comes twice.
  *
  * @param first the pass of the first segment, times the segments in a pass, plus its number in that pass
  */
@@ -19,14 +19,14 @@ public record SegmentRange(long first, int size) {
         long first = segmentAt(shuffle, rows, from / rows, Math.max(0, from % rows - margin));
         long last = segmentAt(shuffle, rows, (to - 1) / rows, Math.min(rows - 1, (to - 1) % rows + margin));
         long size = last - first + 1;
-        return !shuffle.dealsEachPass() && size >= NEARLY_ALL * shuffle.segments()
+        return size >= NEARLY_ALL * shuffle.segments()
                 ? new SegmentRange(0, shuffle.segments())
                 : new SegmentRange(first, Math.toIntExact(size));
     }
 
     /** Whether these are all the segments of every pass, so that the source need not be scanned again. */
     public boolean servesEveryPass(Shuffle shuffle) {
-        return !shuffle.dealsEachPass() && first == 0 && size == shuffle.segments();
+        return size == shuffle.segments();
     }
 
     private static long segmentAt(Shuffle shuffle, long rows, long pass, long rowInPass) {
@@ -38,32 +38,17 @@ public record SegmentRange(long first, int size) {
         return first >> shuffle.segmentBits();
     }
 
-    public long lastPass(Shuffle shuffle) {
-        return (first + size - 1) >> shuffle.segmentBits();
+    /** A segment's place in this range, which is {@code size} or more if it is not in it. */
+    public int slotOf(Shuffle shuffle, int segment) {
+        return (int) (segment - first) & (shuffle.segments() - 1);
     }
 
-    /**
-     * A segment's place in this range. It is negative if the segment comes before the range, and {@code size} or more
-     * if after.
-     */
-    public long slotOf(Shuffle shuffle, long pass, int segment) {
-        return pass * shuffle.segments() + segment - first;
+    public boolean contains(Shuffle shuffle, int segment) {
+        return slotOf(shuffle, segment) < size;
     }
 
-    public interface CopiesConsumer {
-        /** @param slot -1 for copies that come before the range in its first pass */
-        void accept(int slot, long copies);
-    }
-
-    /** Deals the copies of a repeated row, group by group. Those that come after the range are left out. */
-    public void deal(Shuffle shuffle, long content, long copies, CopiesConsumer consumer) {
-        for (long pass = firstPass(shuffle); pass <= lastPass(shuffle); pass++) {
-            for (long group = 0, left = copies; left > 0; group++, left -= shuffle.groupSize()) {
-                long slot = slotOf(shuffle, pass, shuffle.segmentOf(pass, content, group));
-                if (slot < size) {
-                    consumer.accept((int) Math.max(-1, slot), Math.min(left, shuffle.groupSize()));
-                }
-            }
-        }
+    /** Whether a segment comes before the range in the range's first pass. It may yet be in the range, in the next. */
+    public boolean startsAfter(Shuffle shuffle, int segment) {
+        return segment < (first & (shuffle.segments() - 1));
     }
 }

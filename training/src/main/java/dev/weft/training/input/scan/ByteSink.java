@@ -1,5 +1,7 @@
 package dev.weft.training.input.scan;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -44,6 +46,17 @@ public final class ByteSink {
 
     public void put(byte[] values) {
         put(values, 0, values.length);
+    }
+
+    void put(MemorySegment values) {
+        int length = Math.toIntExact(values.byteSize());
+        int at = grow(length);
+        MemorySegment.copy(values, ValueLayout.JAVA_BYTE, 0, bytes, at, length);
+    }
+
+    /** Whether a range of these bytes equals all of another's. */
+    boolean hasAt(int from, int to, ByteSink other) {
+        return Arrays.equals(bytes, from, to, other.bytes, 0, other.size);
     }
 
     void put(ByteSink other, int from, int to) {

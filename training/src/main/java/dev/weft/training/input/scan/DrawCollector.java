@@ -1,48 +1,37 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.store.FileWriter;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
+import dev.weft.training.input.scan.Shelves.Shelf;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 
-/** Hashes every row, encodes those that fall in the window, and reports a {@link DrawResult}. */
+/**
+ * Hashes every row, encodes those whose home is in the window, and reports a {@link DrawResult}. That is the node's part of the
+ * spool unless rows repeat, and the hashes are kept to find that out.
+ */
 final class DrawCollector implements ScanCollector {
-    /** A lane hands on its records when it has this many, or this many bytes of them. */
-    private static final int RECORDS_HELD_MAX = 1024;
-
-    private static final int BYTES_HELD_MAX = 256 << 10;
+    private static final ByteSink NO_PAYLOAD = new ByteSink();
 
     private final SourceScan.Draw draw;
     private final Shuffle shuffle;
-    private final SegmentRange segmentRange;
-    private final SpoolPieceWriter piece;
+    private final SegmentRange window;
+    private final SpoolPieceWriter drawn;
+    private final SpoolPieceWriter hashes;
     private final AtomicLong rows = new AtomicLong();
-    private final Set<Integer> repeatsSeen = ConcurrentHashMap.newKeySet();
-    private final long[] segmentRows;
-    private final LongStream.Builder census = LongStream.builder();
-    private long rowsBefore;
+    private final AtomicLong rowsBefore = new AtomicLong();
 
-    DrawCollector(SourceScan.Draw draw, Path spillPath) {
+    DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
-        shuffle = draw.shuffle();
-        segmentRange = draw.window();
-        piece = new SpoolPieceWriter(spillPath, segmentRange.size());
-        segmentRows = new long[segmentRange.size()];
+        shuffle = draw.window().shuffle();
+        window = draw.window().segments();
+        drawn = shelves.open(Shelf.ROWS, window.size());
+        hashes = shelves.open(Shelf.HASHES, Math.max(1, draw.hashBuckets()));
     }
 
     @Override
@@ -50,20 +39,20 @@ final class DrawCollector implements ScanCollector {
         return new Lane(new ExampleReader(draw.encoding(), columns));
     }
 
-    /** Does all the work on a row without a lock, and adds its counts to the node's when it finishes. */
+    /** Does all the work on a row without a lock. */
     private final class Lane implements ScanLane {
         private final ExampleReader reader;
-        private final long[] laneSegmentRows = new long[segmentRange.size()];
-        private final LongStream.Builder laneCensus = LongStream.builder();
         private final ByteSink payload = new ByteSink();
-        private final ByteSink records = new ByteSink();
-        private final int[] slots = new int[RECORDS_HELD_MAX];
-        private final int[] ends = new int[RECORDS_HELD_MAX];
-        private int held;
-        private long laneRowsBefore;
+        private final RecordCombiner laneRows;
+        private final RecordCombiner laneHashes;
 
         Lane(ExampleReader reader) {
             this.reader = reader;
+            // With equal capacities, the records of hashes foretell how many the rows would take.
+            int capacity = RecordCombiner.capacityFor(draw.encoding());
+            laneRows = new RecordCombiner(drawn, content -> window.slotOf(shuffle, shuffle.homeOf(content)), capacity);
+            laneHashes =
+                    new RecordCombiner(hashes, content -> Bucketing.HASHES.of(content, draw.hashBuckets()), capacity);
         }
 
         @Override
@@ -79,90 +68,37 @@ final class DrawCollector implements ScanCollector {
                 return;
             }
             long[] contents = RowHashes.ofEach(page);
-            ThreadLocalRandom random = ThreadLocalRandom.current();
+            long before = 0;
             for (int index = 0; index < count; index++) {
                 int row = usable[index];
-                long content = contents[row];
-                if (draw.censusRate() > 0 && random.nextDouble() < draw.censusRate()) {
-                    laneCensus.add(content);
+                int home = shuffle.homeOf(contents[row]);
+                before += window.startsAfter(shuffle, home) ? 1 : 0;
+                if (window.contains(shuffle, home)) {
+                    payload.clear();
+                    reader.write(draw.payload(), page, row, payload);
+                    laneRows.add(contents[row], 1, payload);
                 }
-                int repeat = draw.repeats().indexOf(content, () -> reader.digest(page, row));
-                if (repeat < 0) {
-                    dealSingle(page, row, content);
-                } else if (repeatsSeen.add(repeat)) {
-                    dealRepeated(
-                            page,
-                            row,
-                            draw.repeats().distinctContent(repeat),
-                            draw.repeats().copies()[repeat]);
+                if (draw.hashBuckets() > 0) {
+                    laneHashes.add(contents[row], 1, NO_PAYLOAD);
                 }
             }
-        }
-
-        private void dealSingle(RowPage page, int row, long content) {
-            for (long pass = segmentRange.firstPass(shuffle); pass <= segmentRange.lastPass(shuffle); pass++) {
-                long slot = segmentRange.slotOf(shuffle, pass, shuffle.segmentOf(pass, content, 0));
-                if (slot < 0) {
-                    laneRowsBefore++;
-                } else if (slot < segmentRange.size()) {
-                    laneSegmentRows[(int) slot]++;
-                    spool(page, row, content, (int) slot, 0);
-                }
-            }
-        }
-
-        private void dealRepeated(RowPage page, int row, long content, long copies) {
-            Map<Integer, Long> copiesBySlot = new HashMap<>();
-            segmentRange.deal(shuffle, content, copies, (slot, dealt) -> {
-                if (slot >= 0) {
-                    copiesBySlot.merge(slot, dealt, Long::sum);
-                }
-            });
-            copiesBySlot.forEach((slot, dealt) -> spool(page, row, content, slot, Math.toIntExact(dealt)));
-        }
-
-        private void spool(RowPage page, int row, long content, int slot, int copies) {
-            payload.clear();
-            reader.write(draw.payload(), page, row, payload);
-            SpoolPiece.writeRecord(content, copies, payload, records);
-            slots[held] = slot;
-            ends[held++] = records.size();
-            if (held == RECORDS_HELD_MAX || records.size() >= BYTES_HELD_MAX) {
-                handOn();
-            }
-        }
-
-        private void handOn() {
-            piece.add(records, slots, ends, held);
-            records.clear();
-            held = 0;
+            rowsBefore.addAndGet(before);
         }
 
         @Override
         public void finish() {
-            handOn();
-            synchronized (DrawCollector.this) {
-                rowsBefore += laneRowsBefore;
-                Arrays.setAll(segmentRows, slot -> segmentRows[slot] + laneSegmentRows[slot]);
-                laneCensus.build().forEach(census);
-            }
+            laneRows.flush();
+            laneHashes.flush();
         }
     }
 
     @Override
-    public synchronized byte[] report() {
-        long[] hashes = census.build().toArray();
-        ByteBuffer bytes = ByteBuffer.allocate(hashes.length * Long.BYTES);
-        bytes.asLongBuffer().put(hashes);
-        return Json.toBytes(new DrawResult(rows.get(), rowsBefore, segmentRows, !piece.isEmpty(), bytes.array()));
-    }
-
-    SpoolPiece seal(FileWriter file) throws IOException {
-        return piece.writeTo(file);
-    }
-
-    @Override
-    public void close() {
-        piece.close();
+    public byte[] report() {
+        return Json.toBytes(new DrawResult(
+                rows.get(),
+                rowsBefore.get(),
+                Arrays.stream(drawn.rowsBySlot()).sum(),
+                drawn.bytesBySlot(),
+                hashes.bytesBySlot()));
     }
 }

@@ -17,7 +17,6 @@ public final class ExampleReader {
     private final Optional<LabelEncoder> labels;
     private final int idColumn;
     private final Optional<Holdout> holdout;
-    private final ByteSink digested = new ByteSink();
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
@@ -58,13 +57,6 @@ public final class ExampleReader {
             hash = RowHashes.combine(hash, column.hash(row));
         }
         return hash;
-    }
-
-    /** Tells apart rows that share a hash, unless they are the same example. */
-    long digest(RowPage rowPage, int row) {
-        digested.clear();
-        write(SourceScan.Payload.EXAMPLE, rowPage, row, digested);
-        return RowHashes.digest(digested.contents());
     }
 
     void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {

@@ -69,10 +69,24 @@ public final class ScanResult implements AutoCloseable {
         });
     }
 
-    /** Tells some nodes of a draw to put their pieces in the store. */
-    public List<SpoolPiece> seal(Collection<String> nodes, Lease lease) {
-        List<SpoolPiece> pieces = new CopyOnWriteArrayList<>();
-        var request = new SourceScanner.SealRequest(scan, lease);
+    String id() {
+        return scan;
+    }
+
+    List<Member> members() {
+        return rowsByNode.keySet().stream()
+                .map(id -> node.membership().member(id).orElseThrow(ScanResult::nodeLost))
+                .toList();
+    }
+
+    /** Tells some nodes of a draw to put their rows in the store as they are. */
+    public List<SealedPiece> seal(Collection<String> nodes, Lease lease) {
+        return seal(Shelves.Shelf.ROWS, nodes, lease);
+    }
+
+    List<SealedPiece> seal(Shelves.Shelf shelf, Collection<String> nodes, Lease lease) {
+        List<SealedPiece> pieces = new CopyOnWriteArrayList<>();
+        var request = new SourceScanner.SealRequest(scan, shelf, lease);
         onEach(nodes, member -> pieces.add(node.rpc().call(member, SourceScanner.SEAL, request, SEAL_TIMEOUT)));
         return List.copyOf(pieces);
     }
@@ -120,6 +134,18 @@ public final class ScanResult implements AutoCloseable {
     private void onEach(Collection<String> nodes, Consumer<Member> call) {
         Set<String> awaited = ConcurrentHashMap.newKeySet();
         awaited.addAll(nodes);
+        call(nodes, awaited, member -> {
+            call.accept(member);
+            awaited.remove(member.id());
+        });
+    }
+
+    /** Calls every node, for work in which each needs all the others until the end. */
+    void onAllTogether(Consumer<Member> call) {
+        call(rowsByNode.keySet(), rowsByNode.keySet(), call);
+    }
+
+    private void call(Collection<String> nodes, Set<String> needed, Consumer<Member> call) {
         FanOut.run(
                 nodes,
                 id -> {
@@ -132,10 +158,9 @@ public final class ScanResult implements AutoCloseable {
                                         "The node at %s: %s".formatted(member.address(), e.getMessage()), e)
                                 : e;
                     }
-                    awaited.remove(id);
                 },
                 () -> {
-                    if (!awaited.stream().allMatch(node.membership()::isAlive)) {
+                    if (!needed.stream().allMatch(node.membership()::isAlive)) {
                         throw nodeLost();
                     }
                 });

@@ -6,9 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
-import dev.weft.training.input.order.RepeatedRows;
-import dev.weft.training.input.order.SegmentRange;
-import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.order.Window;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +22,7 @@ public record SourceScan(String id, Task task) {
         @Type(Survey.class),
         @Type(Count.class),
         @Type(Draw.class),
+        @Type(Gather.class),
         @Type(Validate.class),
         @Type(SourceScan.Hold.class)
     })
@@ -58,8 +57,8 @@ public record SourceScan(String id, Task task) {
         }
     }
 
-    /** Counts all rows, and the copies of some that are given by their hashes in ascending order. */
-    public record Count(Encoding encoding, long[] suspects) implements Task {
+    /** Counts the rows that can be trained on. */
+    public record Count(Encoding encoding) implements Task {
         @Override
         public Optional<CopyNumbering> numbering() {
             return CopyNumbering.forSides(encoding);
@@ -82,19 +81,12 @@ public record SourceScan(String id, Task task) {
     }
 
     /**
-     * Spools the rows of some segments.
+     * Spools the rows whose home is in a window.
      *
-     * @param censusRate the chance with which a row's hash is reported
+     * @param hashBuckets among how many buckets the hashes of all rows are kept, or 0 if they are not needed
      * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
      */
-    public record Draw(
-            Encoding encoding,
-            Payload payload,
-            Shuffle shuffle,
-            SegmentRange window,
-            RepeatedRows repeats,
-            double censusRate,
-            long rowsMax)
+    public record Draw(Encoding encoding, Payload payload, Window window, int hashBuckets, long rowsMax)
             implements Task {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
@@ -106,7 +98,7 @@ public record SourceScan(String id, Task task) {
 
         @Override
         public boolean encodesFewRows() {
-            return payload == Payload.ID || window.size() <= shuffle.segments() / FEW_IS_ONE_IN;
+            return payload == Payload.ID || window.share() * FEW_IS_ONE_IN <= 1;
         }
 
         @Override
@@ -117,6 +109,42 @@ public record SourceScan(String id, Task task) {
         @Override
         public boolean exactHashes() {
             return encoding.exactHashes();
+        }
+    }
+
+    /**
+     * Keeps the rows of a draw again, together with its strays, in so many buckets. If those are too many for the nodes' disks, it
+     * takes several rounds, each of which covers some of the draw's buckets of hashes.
+     */
+    public record Gather(Draw draw, List<StrayRows.Stored> strays, int round, int rounds, int buckets) implements Task {
+        public Gather {
+            strays = strays.stream()
+                    .filter(filter -> filter.bucket() % rounds == round)
+                    .toList();
+        }
+
+        boolean covers(int hashBucket) {
+            return hashBucket % rounds == round;
+        }
+
+        @Override
+        public Optional<CopyNumbering> numbering() {
+            return draw.numbering();
+        }
+
+        @Override
+        public boolean encodesFewRows() {
+            return draw.encodesFewRows();
+        }
+
+        @Override
+        public List<String> columns() {
+            return draw.columns();
+        }
+
+        @Override
+        public boolean exactHashes() {
+            return draw.exactHashes();
         }
     }
 

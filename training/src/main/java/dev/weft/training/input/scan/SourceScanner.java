@@ -27,8 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs this node's part of every scan, and keeps the result until the scan's gateway asks for it. */
 public final class SourceScanner {
     static final Endpoint<ReportRequest, Void> REPORT = new Endpoint<>("feed.report", ReportRequest.class, Void.class);
-    static final Endpoint<SealRequest, SpoolPiece> SEAL =
-            new Endpoint<>("feed.seal", SealRequest.class, SpoolPiece.class);
+    static final Endpoint<SealRequest, SealedPiece> SEAL =
+            new Endpoint<>("feed.seal", SealRequest.class, SealedPiece.class);
     static final Endpoint<HoldRequest, long[]> RANKS = new Endpoint<>("holdout.ranks", HoldRequest.class, long[].class);
     static final Endpoint<HoldRequest, FileRef[]> SEAL_HELD_OUT =
             new Endpoint<>("holdout.seal", HoldRequest.class, FileRef[].class);
@@ -48,11 +48,16 @@ public final class SourceScanner {
     /** @param rows how many rows the query handed to this node */
     record ReportRequest(String scan, long rows) {}
 
-    record SealRequest(String scan, Lease lease) {}
+    record SealRequest(String scan, Shelves.Shelf shelf, Lease lease) {}
 
     record HoldRequest(String scan, long rankMax, Lease lease) {}
 
-    private record Share(ScanCollector collector, AtomicLong rows) {}
+    private record Share(ScanCollector collector, Shelves shelves, AtomicLong rows) {
+        void close() {
+            collector.close();
+            shelves.close();
+        }
+    }
 
     private final Store store;
     private final Scorers scorers;
@@ -62,7 +67,7 @@ public final class SourceScanner {
             .expireAfterAccess(ABANDONED_AFTER)
             .maximumSize(SCANS_MAX)
             .removalListener((RemovalNotification<String, Share> removal) ->
-                    removal.getValue().collector().close())
+                    removal.getValue().close())
             .build();
 
     public SourceScanner(Rpc rpc, Store store, Scorers scorers, Path scratch) {
@@ -71,6 +76,7 @@ public final class SourceScanner {
         this.scratch = scratch;
         rpc.handleWithBytes(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
         rpc.handle(SEAL, this::seal);
+        new CopyDealer(rpc, scan -> share(scan).shelves()).serve(rpc);
         rpc.handle(RANKS, request -> heldOut(request).ranksUpTo(request.rankMax()));
         rpc.handle(
                 SEAL_HELD_OUT,
@@ -92,7 +98,10 @@ public final class SourceScanner {
     }
 
     public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
-        Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> new Share(collector(scan), new AtomicLong()));
+        Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> {
+            var shelves = new Shelves(scratch);
+            return new Share(collector(scan, shelves), shelves, new AtomicLong());
+        });
         ScanLane lane = share.collector().open(columns);
         return new ScanLane() {
             @Override
@@ -108,13 +117,14 @@ public final class SourceScanner {
         };
     }
 
-    private ScanCollector collector(SourceScan scan) {
+    private ScanCollector collector(SourceScan scan, Shelves shelves) {
         return switch (scan.task()) {
             case SourceScan.Survey survey -> new SurveyCollector(survey);
             case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
             case SourceScan.Hold hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
             case SourceScan.Count count -> new CountCollector(count);
-            case SourceScan.Draw draw -> new DrawCollector(draw, scratch.resolve("piece-" + UUID.randomUUID()));
+            case SourceScan.Draw draw -> new DrawCollector(draw, shelves);
+            case SourceScan.Gather gather -> new GatherCollector(gather, shelves, store);
         };
     }
 
@@ -130,9 +140,10 @@ public final class SourceScanner {
         return share.collector().report();
     }
 
-    private SpoolPiece seal(SealRequest request) throws IOException {
+    private SealedPiece seal(SealRequest request) throws IOException {
+        SpoolPieceWriter piece = share(request.scan()).shelves().get(request.shelf());
         try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
-            return ((DrawCollector) share(request.scan()).collector()).seal(file);
+            return new SealedPiece(piece.writeTo(file), piece.rowsBySlot());
         }
     }
 

@@ -7,8 +7,7 @@ import dev.weft.store.FileRef;
  * bytes, a varint, perhaps a number of copies as another varint, and a payload. The first varint is twice the payload's
  * length, plus one if the number of copies follows.
  *
- * <p>A record without copies stands for one row as it was scanned. Any other stands for all the copies of a repeated row
- * in its segment, and every node that saw that row writes the same record.
+ * <p>A record without a number of copies stands for one row. Several records may have the same row, and their copies add up.
  *
  * @param offsets where each segment starts, and then where the last ends
  */
@@ -23,14 +22,13 @@ public record SpoolPiece(FileRef file, long[] offsets) {
         }
     }
 
-    /** @param copies 0 for a row as it was scanned */
-    public static void writeRecord(long content, int copies, ByteSink payload, ByteSink out) {
+    /** Writes all of a record but its payload. */
+    public static void writeHeader(long content, int copies, int payloadBytes, ByteSink out) {
         out.putLong(content);
-        out.putVarint(Math.addExact(Math.multiplyExact(2, payload.size()), copies > 0 ? 1 : 0));
-        if (copies > 0) {
+        out.putVarint(Math.addExact(Math.multiplyExact(2, payloadBytes), copies > 1 ? 1 : 0));
+        if (copies > 1) {
             out.putVarint(copies);
         }
-        out.put(payload, 0, payload.size());
     }
 
     public long bytes(int slot) {

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileWriter;
 import java.io.IOException;
@@ -7,76 +8,134 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Groups records by segment in bounded memory. Each segment fills a small buffer of its own, and full buffers go to a
+ * Groups records by slot in bounded memory. Each slot fills a small buffer of its own, and full buffers go to a
  * temporary file, from which they are copied in order at the end.
  */
 final class SpoolPieceWriter implements AutoCloseable {
     private static final int BUFFERED_BYTES_MAX = 16 << 20;
     private static final int BUFFER_BYTES_MAX = 256 << 10;
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** Records that one thread hands over at once, since all of a node's threads share the writer's lock. */
+    static final class Batch {
+        private static final int RECORDS_MAX = 1024;
+
+        private final ByteSink records = new ByteSink();
+        private final int[] slots = new int[RECORDS_MAX];
+        private final int[] copies = new int[RECORDS_MAX];
+        private final int[] ends = new int[RECORDS_MAX];
+        private int size;
+
+        /** Adds a record whose payload is a range of some bytes. */
+        void add(int slot, long content, int count, ByteSink payloads, int from, int to) {
+            SpoolPiece.writeHeader(content, count, to - from, records);
+            records.put(payloads, from, to);
+            slots[size] = slot;
+            copies[size] = count;
+            ends[size++] = records.size();
+        }
+
+        boolean isFull() {
+            return size == RECORDS_MAX || records.size() >= BUFFER_BYTES_MAX;
+        }
+    }
+
+    /**
+     * Some whole records of a slot.
+     *
+     * @param next where the next chunk starts, or -1 after the last
+     */
+    record Chunk(ByteBuffer records, int next) {}
 
     private static final class Slot {
         final List<ScratchExtent> spilled = new ArrayList<>();
         final ByteSink buffer = new ByteSink();
+        long bytes;
+        long rows;
     }
 
     private final TemporaryFile spill;
     private final Slot[] slots;
     private final int bufferBytes;
-
-    private boolean empty = true;
     private boolean closed;
 
-    SpoolPieceWriter(Path spillPath, int segments) {
+    SpoolPieceWriter(Path spillPath, int slotCount) {
         spill = new TemporaryFile(spillPath);
-        slots = new Slot[segments];
-        for (int slot = 0; slot < segments; slot++) {
-            slots[slot] = new Slot();
-        }
-        bufferBytes = Math.min(BUFFER_BYTES_MAX, BUFFERED_BYTES_MAX / segments);
+        slots = new Slot[slotCount];
+        Arrays.setAll(slots, _ -> new Slot());
+        bufferBytes = Math.min(BUFFER_BYTES_MAX, BUFFERED_BYTES_MAX / slotCount);
     }
 
-    /**
-     * Takes many records at once, since all of a node's scanning threads share this lock.
-     *
-     * @param segments the segment of each record
-     * @param ends where each record ends
-     */
-    synchronized void add(ByteSink records, int[] segments, int[] ends, int count) {
-        if (closed) {
-            throw new IllegalStateException("The scan has been given up");
+    /** Empties the batch. */
+    synchronized void take(Batch batch) {
+        checkOpen();
+        for (int record = 0, start = 0; record < batch.size; start = batch.ends[record++]) {
+            Slot slot = slots[batch.slots[record]];
+            append(slot, batch.records, start, batch.ends[record]);
+            slot.rows += batch.copies[record];
         }
-        for (int record = 0, start = 0; record < count; start = ends[record++]) {
-            Slot slot = slots[segments[record]];
-            int bytes = ends[record] - start;
-            if (slot.buffer.size() + bytes > bufferBytes) {
-                spill(slot, slot.buffer.contents());
-                slot.buffer.clear();
-            }
-            if (bytes > bufferBytes) {
-                spill(slot, records.contents().slice(start, bytes));
-            } else {
-                slot.buffer.reserve(bufferBytes);
-                slot.buffer.put(records, start, ends[record]);
-            }
-            empty = false;
-        }
+        batch.records.clear();
+        batch.size = 0;
     }
 
-    synchronized boolean isEmpty() {
-        return empty;
+    /** Adds bytes that stand for no row. */
+    synchronized void add(int slot, ByteSink bytes) {
+        checkOpen();
+        append(slots[slot], bytes, 0, bytes.size());
+    }
+
+    private void append(Slot slot, ByteSink source, int from, int to) {
+        int bytes = to - from;
+        if (slot.buffer.size() + bytes > bufferBytes) {
+            spill(slot, slot.buffer.contents());
+            slot.buffer.clear();
+        }
+        if (bytes > bufferBytes) {
+            spill(slot, source.contents().slice(from, bytes));
+        } else {
+            slot.buffer.reserve(bufferBytes);
+            slot.buffer.put(source, from, to);
+        }
+        slot.bytes += bytes;
+    }
+
+    synchronized long[] bytesBySlot() {
+        return Arrays.stream(slots).mapToLong(slot -> slot.bytes).toArray();
+    }
+
+    synchronized long[] rowsBySlot() {
+        return Arrays.stream(slots).mapToLong(slot -> slot.rows).toArray();
+    }
+
+    /** Reads on in a slot to which nothing is added any more. The first chunk starts at 0. */
+    synchronized Chunk read(int slot, int start) throws IOException {
+        checkOpen();
+        List<ScratchExtent> spilled = slots[slot].spilled;
+        int end = start;
+        int bytes = 0;
+        while (end < spilled.size() && bytes < CHUNK_BYTES) {
+            bytes += spilled.get(end++).length();
+        }
+        ByteBuffer buffered = end == spilled.size() ? slots[slot].buffer.contents() : ByteBuffer.allocate(0);
+        ByteBuffer records = ByteBuffer.allocate(bytes + buffered.remaining());
+        for (ScratchExtent extent : spilled.subList(start, end)) {
+            records.put(extent.readFrom(spill));
+        }
+        return new Chunk(records.put(buffered).flip(), end == spilled.size() ? -1 : end);
     }
 
     synchronized SpoolPiece writeTo(FileWriter file) throws IOException {
         long[] offsets = new long[slots.length + 1];
-        for (int segment = 0; segment < slots.length; segment++) {
-            for (ScratchExtent extent : slots[segment].spilled) {
+        for (int slot = 0; slot < slots.length; slot++) {
+            for (ScratchExtent extent : slots[slot].spilled) {
                 file.write(extent.readFrom(spill));
             }
-            file.write(slots[segment].buffer.contents());
-            offsets[segment + 1] = file.position();
+            file.write(slots[slot].buffer.contents());
+            offsets[slot + 1] = file.position();
         }
         return new SpoolPiece(file.finish().ref(), offsets);
     }
@@ -90,6 +149,12 @@ final class SpoolPieceWriter implements AutoCloseable {
             spill.write(spill.size(), bytes);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write sampled rows to disk: " + e.getMessage(), e);
+        }
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new ClusterException("The scan has been given up");
         }
     }
 

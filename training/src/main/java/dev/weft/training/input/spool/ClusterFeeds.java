@@ -17,7 +17,6 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
-import dev.weft.training.input.scan.CountResult;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -106,9 +105,9 @@ public final class ClusterFeeds implements Feeds {
     public long countRows(FeedSpec spec) {
         long rows = persistently(() -> {
             LongAdder total = new LongAdder();
-            var task = new SourceScan.Count(spec.encoding(), new long[0]);
+            var task = new SourceScan.Count(spec.encoding());
             try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
-                scanResult.forEachReport(CountResult.class, (_, counted) -> total.add(counted.rows()));
+                scanResult.forEachReport(Long.class, (_, counted) -> total.add(counted));
             }
             return total.sum();
         });

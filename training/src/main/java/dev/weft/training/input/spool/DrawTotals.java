@@ -1,51 +1,63 @@
 package dev.weft.training.input.spool;
 
-import dev.weft.training.input.order.RepeatedRows;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
+import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SpoolPiece;
+import dev.weft.training.input.scan.Tally;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
-/** Adds up what the nodes have drawn. */
+/** Adds up what the nodes have drawn, and finds from that where in the order the window lies. */
 final class DrawTotals {
     private final SourceScan.Draw draw;
-
-    /** The rows before the window in its first pass, and then those of each segment. */
-    private final long[] counts;
-
+    private final Window window;
+    private final long[] segmentBytes;
+    private final long[] hashBytes;
     private final List<String> holders = new ArrayList<>();
-    private final LongStream.Builder census = LongStream.builder();
     private long rows;
+    private long rowsBefore;
+    private long rowsInside;
+    private Tally repeats = Tally.NONE;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
-        counts = new long[draw.window().size() + 1];
-        RepeatedRows repeatedRows = draw.repeats();
-        for (int repeat = 0; repeat < repeatedRows.size(); repeat++) {
-            draw.window()
-                    .deal(
-                            draw.shuffle(),
-                            repeatedRows.distinctContent(repeat),
-                            repeatedRows.copies()[repeat],
-                            (slot, copies) -> counts[slot + 1] += copies);
-        }
+        window = draw.window();
+        segmentBytes = new long[window.size()];
+        hashBytes = new long[draw.hashBuckets()];
     }
 
-    void add(String node, DrawResult drawResult) {
-        rows += drawResult.rows();
-        counts[0] += drawResult.rowsBefore();
-        for (int slot = 0; slot < drawResult.segmentRows().length; slot++) {
-            counts[slot + 1] += drawResult.segmentRows()[slot];
-        }
-        drawResult.censusHashes().forEach(census);
-        if (drawResult.spooled()) {
+    static void addUp(long[] sums, long[] more) {
+        Arrays.setAll(sums, index -> sums[index] + more[index]);
+    }
+
+    void add(String node, DrawResult result) {
+        rows += result.rows();
+        rowsBefore += result.rowsBefore();
+        rowsInside += result.rowsInside();
+        addUp(segmentBytes, result.segmentBytes());
+        addUp(hashBytes, result.hashBytes());
+        if (result.rowsInside() > 0) {
             holders.add(node);
         }
     }
 
+    /** Moves the copies of repeated rows from their home segments to their own. */
+    void correct(Tally tally) {
+        repeats = tally;
+        rowsBefore += tally.moreBefore();
+        rowsInside += tally.moreInside();
+    }
+
     long rows() {
         return rows;
+    }
+
+    Tally repeats() {
+        return repeats;
     }
 
     /** The nodes that have spooled something. */
@@ -53,17 +65,41 @@ final class DrawTotals {
         return holders;
     }
 
-    long[] census() {
-        return census.build().toArray();
+    long[] segmentBytes() {
+        return segmentBytes;
     }
 
-    /** See {@link SpoolIndex#starts}. */
-    long[] starts() {
-        long[] starts = new long[counts.length];
-        long position = draw.window().firstPass(draw.shuffle()) * rows;
-        for (int index = 0; index < counts.length; index++) {
-            position += counts[index];
-            starts[index] = position;
+    long[] hashBytes() {
+        return hashBytes;
+    }
+
+    /** About how much a scan would keep that also took the strays. */
+    long bytesWithStrays() {
+        return Arrays.stream(segmentBytes).sum()
+                + repeats.strayRecords() * (draw.encoding().typicalExampleBytes() + SpoolPiece.USUAL_HEADER_BYTES);
+    }
+
+    /** Whether the window holds some positions of the order. */
+    boolean covers(long from, long to) {
+        return window.segments().servesEveryPass(window.shuffle()) || (start() <= from && to <= start() + rowsInside);
+    }
+
+    private long start() {
+        return window.segments().firstPass(window.shuffle()) * rows + rowsBefore;
+    }
+
+    /** The {@link SpoolIndex#starts} of the spool that these pieces make up. */
+    long[] starts(List<SealedPiece> pieces) {
+        long[] segmentRows = new long[window.size()];
+        pieces.forEach(piece -> addUp(segmentRows, piece.rows()));
+        long[] starts = new long[segmentRows.length + 1];
+        starts[0] = start();
+        for (int slot = 0; slot < segmentRows.length; slot++) {
+            starts[slot + 1] = starts[slot] + segmentRows[slot];
+        }
+        if (starts[segmentRows.length] != start() + rowsInside) {
+            throw new FeedException(
+                    "The model's query returned other rows when it read the same snapshot again, so training on it cannot be repeated");
         }
         return starts;
     }

@@ -58,7 +58,7 @@ record SamplingCosts(SpoolLimits limits, long storedRows, double surveyCoreSecon
     }
 
     private boolean servesEveryPass(long drawn) {
-        return drawn >= limits.rows() && !shuffle().dealsEachPass();
+        return drawn >= limits.rows();
     }
 
     private Shuffle shuffle() {

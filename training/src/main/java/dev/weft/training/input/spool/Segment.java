@@ -6,6 +6,7 @@ import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.SpoolPiece;
+import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -63,8 +64,7 @@ final class Segment implements AutoCloseable {
             FanOut.run(transfers(index.pieces(), slot), transfer -> fetch(store, transfer, memory));
             long expected = index.starts()[slot + 1] - index.starts()[slot];
             var records = new SpoolRecords(memory, bytes);
-            return new Segment(
-                    release, records, index.shuffle(), records.sortedByContent(expected, index.payloadOrder()));
+            return new Segment(release, records, index.shuffle(), records.sortedByContent(expected));
         } catch (RuntimeException e) {
             release.run();
             throw e;

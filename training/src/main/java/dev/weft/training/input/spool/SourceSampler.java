@@ -3,24 +3,28 @@ package dev.weft.training.input.spool;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.store.Lease;
 import dev.weft.training.input.FeedException;
-import dev.weft.training.input.order.RepeatFinder;
-import dev.weft.training.input.order.RepeatedRows;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
-import dev.weft.training.input.scan.CountResult;
+import dev.weft.training.input.order.Window;
+import dev.weft.training.input.scan.Dealing;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.StrayRows;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * Scans a source for the rows of some iterations. It is not thread-safe.
  *
- * <p>Which rows those are depends on how many the source has and on which of them repeat, and only a scan can tell. So
- * the first scan guesses, and checks its guesses on the way. They nearly always hold; if not, it scans again.
+ * <p>Which rows those are depends on how many the source has and on which of them repeat, and only a scan can tell. So the
+ * first scan guesses the size, takes every row to be the only one of its kind, and keeps all hashes to check that. Where rows do
+ * repeat, their copies are dealt afterwards. That takes another scan if some belong in the window that the first passed over.
  */
 final class SourceSampler {
     private static final Logger LOG = Logger.get(SourceSampler.class);
@@ -29,6 +33,12 @@ final class SourceSampler {
     private static final double GUESS_ERROR = 0.01;
 
     private static final int SEGMENTS_MAX = 4096;
+
+    /** Buckets are small enough to keep many cores busy, and few enough for every node to ask every other for each. */
+    private static final int HASHES_IN_A_BUCKET = 1 << 18;
+
+    private static final int BYTES_IN_A_BUCKET = 4 << 20;
+    private static final int BUCKETS_MAX = 2048;
 
     private final ClusterNode node;
     private final SourceEngine sourceEngine;
@@ -39,7 +49,7 @@ final class SourceSampler {
 
     private long rows;
     private boolean rowsCounted;
-    private Optional<RepeatedRows> repeats = Optional.empty();
+    private boolean rowsAllDiffer;
     private long marginFactor = 1;
 
     SourceSampler(
@@ -58,11 +68,15 @@ final class SourceSampler {
         return rows;
     }
 
-    /** Returns a spool that covers the first iteration, and most likely the others. */
-    SpoolIndex sample(long first, long iterations, Lease lease) {
+    /**
+     * Returns a spool that covers the first iteration, and most likely the others.
+     *
+     * @param gatheredBytesMax see {@link SpoolLimits#gatheredBytesMax}
+     */
+    SpoolIndex sample(long first, long iterations, long gatheredBytesMax, Lease lease) {
         Optional<SpoolIndex> index = Optional.empty();
         while (index.isEmpty()) {
-            index = attempt(plan(first, iterations), first, lease);
+            index = attempt(plan(first, iterations), first, gatheredBytesMax, lease);
         }
         return index.get();
     }
@@ -77,54 +91,84 @@ final class SourceSampler {
         long lengthMax = Math.max(shape.batchSize(), Math.min(2 * rows, rows / shuffle.segments() * SEGMENTS_MAX));
         long to = from + Math.min(iterations * shape.batchSize(), lengthMax);
         // A segment's place is a sum of independent draws; this is six standard deviations of it.
-        long drawSize = repeats.filter(known -> known.size() > 0).isPresent() ? shuffle.groupSize() : 1;
-        long margin = marginFactor * (long) (3 * Math.sqrt((double) rows * drawSize));
+        long margin = marginFactor * (long) (3 * Math.sqrt((double) rows));
         if (!rowsCounted) {
             margin += (long) Math.min(GUESS_ERROR * to, Math.max(to - from, 1e5));
         }
         return new SourceScan.Draw(
                 spec.encoding(),
                 payload,
-                shuffle,
-                SegmentRange.around(shuffle, rows, from, to, margin),
-                repeats.orElse(RepeatedRows.NONE),
-                repeats.isPresent() ? 0 : RepeatFinder.rate(shuffle),
+                new Window(shuffle, SegmentRange.around(shuffle, rows, from, to, margin)),
+                shuffle.singleSegment() || rowsAllDiffer ? 0 : buckets(rows, HASHES_IN_A_BUCKET),
                 Shuffle.rowsMaxAlike(rows, spec.encoding()));
     }
 
-    private Optional<SpoolIndex> attempt(SourceScan.Draw draw, long first, Lease lease) {
-        try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), draw)) {
-            DrawTotals totals = new DrawTotals(draw);
-            scanResult.forEachReport(DrawResult.class, totals::add);
+    private static int buckets(long amount, int inEach) {
+        return Math.clamp(Math.ceilDiv(amount, inEach), 1, BUCKETS_MAX);
+    }
+
+    private Optional<SpoolIndex> attempt(SourceScan.Draw draw, long first, long gatheredBytesMax, Lease lease) {
+        DrawTotals totals = new DrawTotals(draw);
+        List<StrayRows.Stored> strays;
+        try (ScanResult scan = ScanResult.of(node, sourceEngine, spec.source(), draw)) {
+            scan.forEachReport(DrawResult.class, totals::add);
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
-            if (!shuffle().equals(draw.shuffle()) || rows > draw.rowsMax()) {
+            if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
                 return Optional.empty();
             }
-            if (repeats.isEmpty() && learnRepeats(totals.census()).size() > 0) {
-                LOG.info(
-                        "Sampling again: %d rows of the source are repeated many times",
-                        repeats.get().size());
-                return Optional.empty();
+            var dealing = new Dealing(node, scan, draw.window());
+            if (draw.hashBuckets() > 0) {
+                totals.correct(dealing.tally(rows, totals.hashBytes()));
+                rowsAllDiffer = totals.repeats().repeated() == 0;
             }
-            long[] starts = totals.starts();
-            boolean covered = starts[0] <= shape.start(first) && shape.start(first + 1) <= starts[starts.length - 1];
-            if (!covered && !draw.window().servesEveryPass(draw.shuffle())) {
+            if (!totals.covers(shape.start(first), shape.start(first + 1))) {
                 LOG.info("Sampling again: iteration %d was not where it was expected", first);
                 marginFactor *= guessed ? 1 : 8;
                 return Optional.empty();
             }
-            return Optional.of(new SpoolIndex(
-                    SpoolIndex.FORMAT,
-                    payload,
-                    shape,
-                    draw.shuffle(),
-                    draw.window(),
-                    rows,
-                    starts,
-                    scanResult.seal(totals.holders(), lease)));
+            if (totals.repeats().touching() == 0) {
+                return Optional.of(index(draw, totals, scan.seal(totals.holders(), lease)));
+            }
+            if (totals.repeats().strays() == 0) {
+                return Optional.of(index(draw, totals, dealing.deal(totals.segmentBytes(), lease)));
+            }
+            strays = dealing.storeStrays(lease);
         }
+        return Optional.of(index(draw, totals, gather(draw, totals, strays, gatheredBytesMax, lease)));
+    }
+
+    private List<SealedPiece> gather(
+            SourceScan.Draw draw, DrawTotals totals, List<StrayRows.Stored> strays, long bytesMax, Lease lease) {
+        long bytes = totals.bytesWithStrays();
+        int rounds = Math.clamp(Math.ceilDiv(bytes, bytesMax), 1, draw.hashBuckets());
+        int buckets = buckets(bytes / rounds, BYTES_IN_A_BUCKET);
+        LOG.info(
+                "Sampling again: %d different rows of the source repeat; scans: %d",
+                totals.repeats().repeated(), rounds);
+        List<SealedPiece> pieces = new ArrayList<>();
+        for (int round = 0; round < rounds; round++) {
+            var task = new SourceScan.Gather(draw, strays, round, rounds, buckets);
+            try (ScanResult scan = ScanResult.of(node, sourceEngine, spec.source(), task)) {
+                long[] bucketBytes = new long[buckets];
+                scan.forEachReport(long[].class, (_, ofNode) -> DrawTotals.addUp(bucketBytes, ofNode));
+                pieces.addAll(new Dealing(node, scan, draw.window()).deal(bucketBytes, lease));
+            }
+        }
+        return pieces;
+    }
+
+    private SpoolIndex index(SourceScan.Draw draw, DrawTotals totals, List<SealedPiece> pieces) {
+        return new SpoolIndex(
+                SpoolIndex.FORMAT,
+                payload,
+                shape,
+                draw.window().shuffle(),
+                draw.window().segments(),
+                rows,
+                totals.starts(pieces),
+                pieces.stream().map(SealedPiece::piece).toList());
     }
 
     private void learnRows(long counted) {
@@ -139,24 +183,5 @@ final class SourceSampler {
         rows = counted;
         rowsCounted = true;
         sizes.remember(spec, counted);
-    }
-
-    private RepeatedRows learnRepeats(long[] census) {
-        long[] suspects = RepeatFinder.suspects(shuffle(), census);
-        var totals = new RepeatedRows.Totals();
-        if (suspects.length > 0) {
-            try (ScanResult scanResult =
-                    ScanResult.of(node, sourceEngine, spec.source(), new SourceScan.Count(spec.encoding(), suspects))) {
-                scanResult.forEachReport(
-                        CountResult.class, (_, counted) -> counted.suspects().forEach(totals::add));
-            }
-        }
-        RepeatedRows found = totals.repeatedIn(shuffle());
-        // An older release took such rows for one, and so had other batches than those that would be listed.
-        if (payload == SourceScan.Payload.ID && !spec.source().mendedEngine() && found.someShareAHash()) {
-            throw FeedException.olderBatches();
-        }
-        repeats = Optional.of(found);
-        return found;
     }
 }

@@ -8,13 +8,8 @@ import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
-import dev.weft.training.input.scan.ByteCursor;
-import dev.weft.training.input.scan.ByteSink;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -32,7 +27,7 @@ record SpoolIndex(
         long rows,
         long[] starts,
         List<SpoolPiece> pieces) {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     /**
      * A segment in one pass.
@@ -95,24 +90,5 @@ record SpoolIndex(
                 (int) (number % shuffle.segments()),
                 shift + starts[low],
                 shift + starts[low + 1]);
-    }
-
-    /** Examples are compared as their inputs and then their label, in floats, which is how the first spools held them. */
-    Comparator<MemorySegment> payloadOrder() {
-        Comparator<MemorySegment> byBytes = Comparator.comparing(MemorySegment::asByteBuffer);
-        return payload == SourceScan.Payload.ID
-                ? byBytes
-                : Comparator.comparing(this::dense).thenComparing(byBytes);
-    }
-
-    private ByteBuffer dense(MemorySegment example) {
-        var cursor = new ByteCursor(example, 0);
-        float label = shape.examples().readLabel(cursor);
-        float[] inputs = new float[shape.examples().width()];
-        shape.examples().readFeatures(cursor, inputs);
-        var bytes = new ByteSink();
-        bytes.putFloats(inputs);
-        bytes.putFloat(label);
-        return bytes.contents();
     }
 }

@@ -29,6 +29,11 @@ record SpoolLimits(Encoding encoding, long rows, int nodes) {
         return first && isMostlyVectors() ? rowsMax / FIRST_FRACTION : rowsMax;
     }
 
+    /** How much one scan may keep of repeated rows before they are dealt. All copies are kept, though few may be wanted. */
+    long gatheredBytesMax() {
+        return 2 * rowsMax(false) * recordBytes();
+    }
+
     int recordBytes() {
         return encoding.typicalExampleBytes() + SpoolPiece.USUAL_HEADER_BYTES;
     }

@@ -12,6 +12,7 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Spool;
 import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
 import java.nio.file.Path;
 import java.util.Deque;

@@ -50,7 +50,9 @@ final class SpooledFeed implements Feed {
         long started = System.nanoTime();
         OpenLease lease = store.openScratchLease("Sampling from iteration " + from);
         try {
-            SpoolIndex index = sampler.sample(from, iterations(from, until), lease.lease());
+            var limits = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt());
+            SpoolIndex index =
+                    sampler.sample(from, iterations(from, until, limits), limits.gatheredBytesMax(), lease.lease());
             Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
             keep(spool, lease);
             long drawn = index.starts()[index.window().size()] - index.starts()[0];
@@ -66,8 +68,8 @@ final class SpooledFeed implements Feed {
         }
     }
 
-    private long iterations(long from, long until) {
-        long rowsMax = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt()).rowsMax(tally.spools() == 0);
+    private long iterations(long from, long until, SpoolLimits limits) {
+        long rowsMax = limits.rowsMax(tally.spools() == 0);
         return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));
     }
 

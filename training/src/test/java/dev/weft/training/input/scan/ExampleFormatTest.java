@@ -88,8 +88,9 @@ final class ExampleFormatTest {
     @Test
     void aRecordIsNoLargerThanItsRowsOwnValues() {
         var record = new ByteSink();
-        SpoolPiece.writeRecord(0, 0, written(0), record);
-        assertThat(record.size()).isLessThanOrEqualTo(3 * 8 + 4 + (5 + 2 + 4) + 3 * 8);
+        int payload = written(0).size();
+        SpoolPiece.writeHeader(0, 1, payload, record);
+        assertThat(record.size() + payload).isLessThanOrEqualTo(3 * 8 + 4 + (5 + 2 + 4) + 3 * 8);
     }
 
     private static ByteSink written(int row) {

@@ -3,37 +3,20 @@ package dev.weft.training.input.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.cluster.base.Json;
-import dev.weft.executor.NodeMemory;
 import dev.weft.executor.ScratchException;
-import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.OpenLease;
-import dev.weft.store.Store;
-import dev.weft.store.node.StoreNode;
-import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Rect;
-import dev.weft.testkit.MemoryCluster;
-import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.EncodingOptions;
-import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
-import dev.weft.training.input.Spool;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceScan;
-import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.SourceQuery;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -54,9 +37,7 @@ final class ClusterFeedsTest {
     @TempDir
     Path directory;
 
-    private final List<ClusterNode> nodes = new ArrayList<>();
-    private final List<Store> stores = new ArrayList<>();
-    private final List<ClusterFeeds> feeds = new ArrayList<>();
+    private FeedCluster cluster;
     private NumberTable table;
     private FeedSpec spec;
 
@@ -89,15 +70,6 @@ final class ClusterFeedsTest {
         assertThat(table.scans).isEqualTo(1);
         int[] fromAWindow = read(3 * PASS - 1, 4, 4);
         assertThat(fromAWindow).isEqualTo(Arrays.copyOfRange(values, (PASS + 9) * BATCH, (PASS + 13) * BATCH));
-    }
-
-    /** The expected value is what 93ebad7 gave, where rows changed segments from pass to pass. */
-    @Test
-    void aModelFromBeforeSparseSpoolsKeepsItsBatches() {
-        start(LARGE, row -> row);
-        String stored = Json.write(spec.encoding()).replaceFirst(",\\s*\"exampleBytes\":\\s*\\d+", "");
-        spec = new FeedSpec(spec.source(), Json.read(stored, Encoding.class), spec.seed(), BATCH);
-        assertThat(Arrays.hashCode(read(PASS - 2, 6, 6))).isEqualTo(1502491077);
     }
 
     @Test
@@ -161,7 +133,8 @@ final class ClusterFeedsTest {
     }
 
     private double secondsOfAFullScan(double fittingCoreSeconds, int cores) {
-        return feeds.getFirst()
+        return cluster.feeds
+                .getFirst()
                 .forecast(spec, fittingCoreSeconds, 2, cores)
                 .apply(LARGE)
                 .firstSeconds();
@@ -190,28 +163,8 @@ final class ClusterFeedsTest {
     void theBatchesOfAnOlderReleaseAreNotListedIfItsRowsMayHaveChanged() {
         start(7, row -> row);
         var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, false);
-        assertThatThrownBy(() -> feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
-                .isInstanceOf(FeedException.class)
-                .hasMessageContaining("An older release");
-    }
-
-    /** That release took such rows for one, however plain the query was. */
-    @Test
-    void norAreThoseAmongWhoseRepeatedRowsSomeShareAHash() {
-        start(LARGE, row -> row % 4 < 2 ? row % 4 : row);
-        table.width = 2;
-        table.plain = true;
-        fit(Optional.of("x1"));
-        var older = new FeedSpec(
-                new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, false),
-                spec.encoding(),
-                spec.seed(),
-                BATCH);
-        assertThat(feeds.getFirst().ids(older, 1)).hasSize(BATCH);
-
-        table.hashOfValue = value -> Math.max(1, value);
-        assertThat(feeds.getFirst().ids(spec, 1)).contains(Optional.of("0"), Optional.of("1"));
-        assertThatThrownBy(() -> feeds.getFirst().ids(older, 1))
+        assertThatThrownBy(
+                        () -> cluster.feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
                 .isInstanceOf(FeedException.class)
                 .hasMessageContaining("An older release");
     }
@@ -220,10 +173,10 @@ final class ClusterFeedsTest {
     void aSpoolOutlivesOneOfItsNodes() {
         start(LARGE, row -> row);
         int[] expected = read(1, 1, 1);
-        try (Feed feed = feeds.getFirst().open(spec);
-                BatchReader reader = feeds.get(1).reader()) {
+        try (Feed feed = cluster.feeds.getFirst().open(spec);
+                BatchReader reader = cluster.feeds.get(1).reader()) {
             reader.add(feed.spool(1, 1));
-            nodes.getLast().close();
+            cluster.nodes.getLast().close();
             assertThat(batch(reader, 1)).isEqualTo(expected);
         }
     }
@@ -235,8 +188,8 @@ final class ClusterFeedsTest {
         start(rows, row -> row);
         table.width = 64;
         fit();
-        try (Feed feed = feeds.getFirst().open(spec);
-                BatchReader reader = feeds.get(1).reader()) {
+        try (Feed feed = cluster.feeds.getFirst().open(spec);
+                BatchReader reader = cluster.feeds.get(1).reader()) {
             reader.add(feed.spool(1, rows / BATCH));
             batch(reader, 1);
             ScratchDamage.inMappedFile(directory, 100);
@@ -262,8 +215,8 @@ final class ClusterFeedsTest {
         start(4 * BATCH, row -> row);
         table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
         var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, Long.MAX_VALUE);
-        try (ScanResult scan = ScanResult.of(nodes.getFirst(), table, spec.source(), hold);
-                OpenLease open = stores.getFirst().openLease("held-out rows")) {
+        try (ScanResult scan = ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), hold);
+                OpenLease open = cluster.stores.getFirst().openLease("held-out rows")) {
             assertThatThrownBy(() -> scan.sealLowest(hold, open.lease()))
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("came back damaged");
@@ -272,56 +225,20 @@ final class ClusterFeedsTest {
 
     private void start(int rows, IntUnaryOperator values) {
         table = new NumberTable(rows, values);
-        MemoryCluster cluster = new MemoryCluster();
-        IntStream.range(0, 3).forEach(_ -> nodes.add(cluster.addNode()));
-        for (ClusterNode node : nodes) {
-            Path home = directory.resolve(node.self().id());
-            stores.add(StoreNode.start(node, home));
-            feeds.add(new ClusterFeeds(
-                    node,
-                    stores.getLast(),
-                    new Scorers(node, stores.getLast(), 1, 0, new NodeMemory(0)),
-                    home.resolve("feed"),
-                    table));
-            table.scanners.put(node.self().id(), feeds.getLast().scanner());
-        }
+        cluster = new FeedCluster(directory, table);
         fit();
     }
 
     private void fit() {
-        fit(Optional.empty());
+        spec = cluster.fit(Optional.empty(), BATCH);
     }
 
-    private void fit(Optional<String> id) {
-        FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
-        var options = new EncodingOptions(
-                Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, Optional.empty());
-        spec = new FeedSpec(source, feeds.getFirst().fit(source, options).encoding(), 7, BATCH);
-        table.scans = 0;
-    }
-
-    /** Reads batches as one job would, which asks for so many iterations at a time. */
     private int[] read(int first, int iterations, int atATime) {
-        int[] values = new int[iterations * BATCH];
-        try (Feed feed = feeds.getFirst().open(spec);
-                BatchReader reader = feeds.get(1).reader()) {
-            Spool spool = null;
-            for (int iteration = first; iteration < first + iterations; iteration++) {
-                if (spool == null || !spool.covers(iteration)) {
-                    feed.releaseBefore(iteration);
-                    spool = feed.spool(iteration, iteration + atATime - 1);
-                    reader.add(spool);
-                }
-                System.arraycopy(batch(reader, iteration), 0, values, (iteration - first) * BATCH, BATCH);
-            }
-        }
-        return values;
+        return cluster.read(spec, first, iterations, atATime);
     }
 
     private static int[] batch(BatchReader reader, int iteration) {
-        Matrix features = Matrix.zeros(BATCH, 1);
-        reader.read(iteration, BatchPart.FEATURES, Rect.of(BATCH, 1), features);
-        return IntStream.range(0, BATCH).map(row -> (int) features.get(row, 0)).toArray();
+        return FeedCluster.batch(reader, iteration, BATCH);
     }
 
     private static int[] sorted(int[] values) {
@@ -330,7 +247,6 @@ final class ClusterFeedsTest {
 
     @AfterEach
     void stop() {
-        stores.forEach(Store::close);
-        nodes.forEach(ClusterNode::close);
+        cluster.close();
     }
 }

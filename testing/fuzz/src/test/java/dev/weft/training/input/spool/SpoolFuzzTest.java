@@ -13,11 +13,11 @@ import dev.weft.training.input.scan.ByteSink;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
+import dev.weft.training.input.scan.SpoolRecords;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -45,8 +45,7 @@ final class SpoolFuzzTest {
                 .run(input -> {
                     SpoolRecords records = new SpoolRecords(
                             new RandomAccessBytes.InMemory(MemorySegment.ofArray(input)), input.length);
-                    for (int record :
-                            records.sortedByContent(ROWS, Comparator.comparing(MemorySegment::asByteBuffer))) {
+                    for (int record : records.sortedByContent(ROWS)) {
                         copy(records, record, into);
                     }
                 });
@@ -62,7 +61,7 @@ final class SpoolFuzzTest {
                     SpoolIndex.FORMAT,
                     SourceScan.Payload.EXAMPLE,
                     SHAPE,
-                    new Shuffle(7, 1, 64, false),
+                    new Shuffle(7, 1),
                     new SegmentRange(0, 2),
                     ROWS,
                     new long[] {0, ROWS, ROWS},
@@ -100,7 +99,8 @@ final class SpoolFuzzTest {
             example.putFloats(new float[] {0.5f, record});
             List.of(record % 3, 2, 2, 7).forEach(example::putVarint);
             example.putFloat(-1);
-            SpoolPiece.writeRecord(record, record == 3 ? 2 : 0, example, records);
+            SpoolPiece.writeHeader(record, record == 3 ? 2 : 1, example.size(), records);
+            records.put(Arrays.copyOf(example.contents().array(), example.size()));
         }
         return ByteBuffer.allocate(records.size()).put(records.contents()).flip();
     }

@@ -1,19 +1,15 @@
-package dev.weft.training.input.spool;
+package dev.weft.training.input.scan;
 
 import dev.weft.executor.memory.RandomAccessBytes;
-import dev.weft.training.input.scan.ByteCursor;
-import dev.weft.training.input.scan.SpoolPiece;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 
 /**
  * Records in the format of a {@link SpoolPiece}, one after another. Each is named by its offset.
  *
  * @param end the offset after the last record
  */
-record SpoolRecords(RandomAccessBytes memory, int end) {
+public record SpoolRecords(RandomAccessBytes memory, int end) {
     /** A hash and two numbers of up to five bytes. */
     private static final int HEADER_BYTES_MAX = Long.BYTES + 10;
 
@@ -25,50 +21,79 @@ record SpoolRecords(RandomAccessBytes memory, int end) {
 
     private record Header(long content, int length, int copies, long payload) {}
 
+    interface RowVisitor {
+        /**
+         * @param record one of those that have the row
+         * @param copies how many rows they stand for together
+         * @param records how many of them there are
+         */
+        void visit(int record, long copies, int records);
+    }
+
     /** A cursor at the start of a record's payload. */
-    ByteCursor open(int record) {
+    public ByteCursor open(int record) {
         return new ByteCursor(payload(record), 0);
     }
 
-    MemorySegment payload(int record) {
+    public MemorySegment payload(int record) {
         Header header = header(record);
         return memory.read(header.payload(), header.length());
     }
 
+    long content(int record) {
+        return header(record).content();
+    }
+
     /**
-     * One entry for each row, in an order that does not show which node spooled what, or when.
+     * One entry for each row, in the order of {@link #forEachRow}.
      *
      * @param expected how many rows the index says that there are
-     * @param payloadOrder for different payloads that share a hash, as some do among billions of rows
      */
-    int[] sortedByContent(long expected, Comparator<MemorySegment> payloadOrder) {
-        // Half of the hash and the offset fit in one long, and longs sort fast. Ties are then put right.
-        long[] keys = sortByUpperHalf(keys(expected));
+    public int[] sortedByContent(long expected) {
+        long[] keys = keys(expected);
         var rows = new Rows(expected, keys.length);
+        forEachRow(keys, (record, copies, _) -> rows.add(record, copies));
+        return rows.all();
+    }
+
+    /**
+     * Visits each different row once, in an order that does not show which node spooled what, or when. That is the order of the
+     * hashes, and then of the payloads, since different rows can share a hash.
+     */
+    void forEachRow(RowVisitor visitor) {
+        forEachRow(keys(Long.MAX_VALUE), visitor);
+    }
+
+    private void forEachRow(long[] unsorted, RowVisitor visitor) {
+        // Half of the hash and the offset fit in one long, and longs sort fast. Ties are then put right.
+        long[] keys = sortByUpperHalf(unsorted);
         for (int from = 0, to; from < keys.length; from = to) {
             to = from + 1;
             while (to < keys.length && (keys[to] & UPPER_HALF) == (keys[from] & UPPER_HALF)) {
                 to++;
             }
             if (to == from + 1) {
-                int record = recordOf(keys[from]);
-                rows.add(
-                        record,
-                        (keys[from] & HAS_COPIES) == 0 ? 1 : header(record).copies());
+                visitor.visit(recordOf(keys[from]), copiesOf(keys[from]), 1);
             } else {
-                addTied(
-                        Arrays.stream(keys, from, to)
-                                .mapToObj(SpoolRecords::recordOf)
-                                .sorted((left, right) -> compare(left, right, payloadOrder))
-                                .toList(),
-                        rows);
+                visitTied(keys, from, to, visitor);
             }
         }
-        return rows.all();
+    }
+
+    /** Passes on every record as it is. */
+    void addTo(RecordCombiner combiner) {
+        var payload = new ByteSink();
+        for (int record = 0; record < end; ) {
+            Header header = header(record);
+            payload.clear();
+            payload.put(memory.read(header.payload(), header.length()));
+            combiner.add(header.content(), header.copies(), payload);
+            record = (int) header.payload() + header.length();
+        }
     }
 
     private long[] keys(long expected) {
-        long[] keys = new long[Math.clamp(expected, 1, 1 + end / Long.BYTES)];
+        long[] keys = new long[Math.clamp(expected, 1, 1 + end / (Long.BYTES + 1))];
         int count = 0;
         for (int record = 0; record < end; ) {
             Header header = header(record);
@@ -76,7 +101,7 @@ record SpoolRecords(RandomAccessBytes memory, int end) {
                 throw new IllegalStateException("A spooled record is damaged");
             }
             keys = count < keys.length ? keys : Arrays.copyOf(keys, 2 * count);
-            keys[count++] = header.content() & UPPER_HALF | (header.copies() > 0 ? HAS_COPIES : 0) | record;
+            keys[count++] = header.content() & UPPER_HALF | (header.copies() > 1 ? HAS_COPIES : 0) | record;
             record = (int) header.payload() + header.length();
         }
         return count == keys.length ? keys : Arrays.copyOf(keys, count);
@@ -116,30 +141,59 @@ record SpoolRecords(RandomAccessBytes memory, int end) {
         return (int) (key & HAS_COPIES - 1);
     }
 
-    private void addTied(List<Integer> tied, Rows rows) {
-        for (int index = 0; index < tied.size(); index++) {
-            Header header = header(tied.get(index));
-            boolean fromAnotherNode = header.copies() > 0
-                    && index > 0
-                    && header(tied.get(index - 1)).content() == header.content();
-            if (!fromAnotherNode) {
-                rows.add(tied.get(index), Math.max(1, header.copies()));
+    private int copiesOf(long key) {
+        return (key & HAS_COPIES) == 0 ? 1 : header(recordOf(key)).copies();
+    }
+
+    private void visitTied(long[] keys, int from, int to, RowVisitor visitor) {
+        // Nearly always they are all the same row, and need no sorting.
+        int first = from;
+        int next = endOfRow(keys, from, to);
+        if (next < to) {
+            long[] sorted = Arrays.stream(keys, from, to)
+                    .boxed()
+                    .sorted((left, right) -> compare(recordOf(left), recordOf(right)))
+                    .mapToLong(Long::longValue)
+                    .toArray();
+            System.arraycopy(sorted, 0, keys, from, sorted.length);
+            next = endOfRow(keys, from, to);
+        }
+        while (first < to) {
+            long copies = 0;
+            for (int index = first; index < next; index++) {
+                copies += copiesOf(keys[index]);
             }
+            visitor.visit(recordOf(keys[first]), copies, next - first);
+            first = next;
+            next = endOfRow(keys, first, to);
         }
     }
 
-    private int compare(int left, int right, Comparator<MemorySegment> payloadOrder) {
-        int order = Long.compare(header(left).content(), header(right).content());
-        return order != 0 || payload(left).mismatch(payload(right)) < 0
-                ? order
-                : payloadOrder.compare(payload(left), payload(right));
+    /** The first key after {@code from} that has another row, or {@code to}. */
+    private int endOfRow(long[] keys, int from, int to) {
+        int next = from + 1;
+        while (next < to && compare(recordOf(keys[from]), recordOf(keys[next])) == 0) {
+            next++;
+        }
+        return next;
+    }
+
+    private int compare(int left, int right) {
+        Header ofLeft = header(left);
+        Header ofRight = header(right);
+        if (ofLeft.content() != ofRight.content()) {
+            return Long.compare(ofLeft.content(), ofRight.content());
+        }
+        MemorySegment first = memory.read(ofLeft.payload(), ofLeft.length());
+        MemorySegment second = memory.read(ofRight.payload(), ofRight.length());
+        return first.mismatch(second) < 0 ? 0 : first.asByteBuffer().compareTo(second.asByteBuffer());
     }
 
     private Header header(int record) {
         var cursor = new ByteCursor(memory.read(record, Math.min(HEADER_BYTES_MAX, end - record)), 0);
         long content = cursor.getLong();
         int length = cursor.getVarint();
-        int copies = (length & 1) == 0 ? 0 : cursor.getVarint();
+        int copies = (length & 1) == 0 ? 1 : cursor.getVarint();
         return new Header(content, length >>> 1, copies, record + cursor.offset());
     }
 
@@ -154,15 +208,16 @@ record SpoolRecords(RandomAccessBytes memory, int end) {
             records = new int[likely];
         }
 
-        void add(int record, int copies) {
+        void add(int record, long copies) {
             if (copies > expected - count) {
                 throw new IllegalStateException("A spooled segment has more than its %d rows".formatted(expected));
             }
             if (copies > records.length - count) {
                 records = Arrays.copyOf(records, Math.toIntExact(Math.min(expected, 2L * (count + copies))));
             }
-            Arrays.fill(records, count, count + copies, record);
-            count += copies;
+            int after = Math.toIntExact(count + copies);
+            Arrays.fill(records, count, after, record);
+            count = after;
         }
 
         int[] all() {
