@@ -39,9 +39,6 @@ SELECT to_hex(checksum((layer, row_offset, col_offset, to_array(block)))) AS wei
 SELECT to_hex(checksum((position, column_name, category, mean, scale))) AS inputs FROM classifier.inputs;
 > inputs
 > CCF5EE05E511F96D
-SELECT array_agg(id ORDER BY position) AS ids FROM TABLE(training_batch(model => 'classifier', iteration => 30));
-> ids
-> [146, 264, 376, 105, 11, 383, 127, 467, 87, 398, 160, 266, 90, 579, 132, 482, 371, 341, 60, 77, 310, 403, 82, 504, 573, 2, 36, 495, 118, 585, 420, 148]
 SELECT to_hex(checksum((id, prediction, probabilities))) AS scores
 FROM TABLE(predict(model => 'classifier', input => TABLE(examples), version => 30));
 > scores
@@ -57,14 +54,11 @@ TRAIN MODEL classifier TO VERSION 50;
 TRAIN MODEL regression TO VERSION 20;
 -- quiet
 TRAIN MODEL program TO VERSION 20;
--- quiet
-TRAIN MODEL interrupted TO VERSION 1000;
 SELECT (SELECT fingerprint FROM classifier.versions WHERE version = 50) AS classifier,
     (SELECT fingerprint FROM regression.versions WHERE version = 20) AS regression,
-    (SELECT fingerprint FROM program.versions WHERE version = 20) AS program,
-    (SELECT fingerprint FROM interrupted.versions WHERE version = 1000) AS interrupted;
-> classifier | regression | program | interrupted
-> c6ddd4a6fc7dc0cc | b8fe652f53d02b94 | 53bb79439bc81af0 | 2a32bc0dcfa14d65
+    (SELECT fingerprint FROM program.versions WHERE version = 20) AS program;
+> classifier | regression | program
+> c6ddd4a6fc7dc0cc | b8fe652f53d02b94 | 53bb79439bc81af0
 
 -- ALTER MODEL changes the options that it names, and brings in no newer default.
 ALTER MODEL classifier SET (learning_rate = 0.003, dropout = 0.2);

@@ -7,12 +7,14 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.catalog.SchemaRepair;
+import dev.weft.training.job.records.UpgradedJobs;
 import java.time.Duration;
 import java.util.List;
 
 /** The steps that bring stored records to the current format, in their order. {@code UpgradeTest} tries them on each release's files. */
 final class Upgrade {
-    static final Migration MIGRATION = new Migration(List.of(BrokenRestore::discard, SchemaRepair::mendNext));
+    static final Migration MIGRATION =
+            new Migration(List.of(BrokenRestore::discard, SchemaRepair::mendNext, UpgradedJobs::endNext));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

@@ -16,13 +16,11 @@ import java.util.stream.Stream;
  * @param rows how many rows it was fitted to
  * @param skippedRows how many more were left out for their NULL label
  * @param storedRows how many the source's tables held then, from which its later size can be guessed
- * @param exampleBytes about how large a spooled example was then, which decides how the rows are shuffled. It is 0 in an
- *     encoding from before spools were sparse, whose model keeps the shuffle of that time
+ * @param exampleBytes about how large a spooled example was then, or 0 if that was not recorded
  * @param reports what the fitting found in each column; none for a model that is older than these
  * @param sampleWeight the column that says how much each row counts in the loss
- * @param copies how a holdout treats the copies of a row
- * @param exactHashes whether rows are hashed with every digit of their decimals and timestamps. An older model keeps the hashes
- *     that round them, and with those its batches
+ * @param exactHashes false if its holdout was split by rounded decimals and timestamps, and with all copies of a row on one side.
+ *     Such a model is not trained where that would move a row
  */
 public record Encoding(
         List<Feature> features,
@@ -35,7 +33,6 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
-        Copies copies,
         boolean exactHashes) {
     /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
@@ -44,13 +41,6 @@ public record Encoding(
     public static final String NO_KEY = "(no key)";
 
     private static final int TERMS_GUESS = 32;
-
-    public enum Copies {
-        /** They are on one side, and are drawn together or not at all. A model that is older than the other rule has this one. */
-        TOGETHER,
-        /** Each is a row of its own. */
-        NUMBERED
-    }
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -65,7 +55,6 @@ public record Encoding(
 
     public Encoding {
         reports = Objects.requireNonNullElse(reports, List.of());
-        copies = Objects.requireNonNullElse(copies, Copies.TOGETHER);
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
@@ -80,7 +69,6 @@ public record Encoding(
                 exampleBytes,
                 reports,
                 sampleWeight,
-                copies,
                 exactHashes);
     }
 
@@ -89,10 +77,7 @@ public record Encoding(
         return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
     }
 
-    /**
-     * The usual size of a spooled example. Unlike {@link #exampleBytes}, this is known for every encoding, and decides
-     * nothing but how much is sampled at once.
-     */
+    /** The usual size of a spooled example, which decides into how many segments the rows are shuffled. */
     public int typicalExampleBytes() {
         return exampleBytes > 0
                 ? exampleBytes
@@ -146,18 +131,7 @@ public record Encoding(
     /** The form in which an encoding leaves the database. The count of the stored rows includes those that a view hides. */
     public Encoding withoutStoredRows() {
         return new Encoding(
-                features,
-                target,
-                id,
-                rows,
-                skippedRows,
-                0,
-                holdout,
-                exampleBytes,
-                reports,
-                sampleWeight,
-                copies,
-                exactHashes);
+                features, target, id, rows, skippedRows, 0, holdout, exampleBytes, reports, sampleWeight, exactHashes);
     }
 
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
@@ -195,7 +169,6 @@ public record Encoding(
                 exampleBytes,
                 other.reports,
                 sampleWeight,
-                copies,
                 exactHashes);
     }
 

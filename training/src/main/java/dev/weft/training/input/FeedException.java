@@ -9,9 +9,4 @@ public final class FeedException extends RuntimeException {
     public FeedException(String message, Throwable cause) {
         super(message, cause);
     }
-
-    public static FeedException olderBatches() {
-        return new FeedException(
-                "An older release trained this iteration, and a fault that has been mended since may have changed its rows, so only that release can list its batch");
-    }
 }

@@ -22,12 +22,6 @@ public interface Feeds {
      */
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
-    /**
-     * Whether a query is sure to give the rows that it gave when it was frozen. One of an older release is only if it is too plain
-     * for the faults of the engine that have been mended since. It runs on a gateway.
-     */
-    boolean hasTheRowsThatItHad(FrozenQuery source);
-
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Fitted fit(FrozenQuery source, EncodingOptions options);
 

@@ -1,5 +1,6 @@
 package dev.weft.training.source;
 
+import dev.weft.cluster.base.DataFormat;
 import java.util.List;
 
 /**
@@ -9,18 +10,13 @@ import java.util.List;
  * @param files what a catalog entry must keep alive for the snapshot to stay readable
  * @param tables the name and version of each table, for people to read
  * @param timeMillis what {@code current_timestamp} and its relatives return
- * @param mendedEngine false if an older release froze it. Some of that one's answers were wrong, and its {@code ln} and their like
- *     gave other bits on another processor
+ * @param format the {@link DataFormat} of the release that froze it, or 0 if that was before 3. Another release may find other rows,
+ *     or feed them in another order
  */
 public record FrozenQuery(
-        SourceQuery query,
-        String snapshot,
-        List<String> files,
-        List<String> tables,
-        long timeMillis,
-        boolean mendedEngine) {
+        SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis, int format) {
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
-        this(query, snapshot, files, tables, timeMillis, true);
+        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT);
     }
 
     public FrozenQuery {
@@ -30,10 +26,11 @@ public record FrozenQuery(
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis, mendedEngine);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format);
     }
 
-    public FrozenQuery ofMendedEngine() {
-        return new FrozenQuery(query, snapshot, files, tables, timeMillis);
+    /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */
+    public boolean isOfThisRelease() {
+        return format == DataFormat.CURRENT;
     }
 }

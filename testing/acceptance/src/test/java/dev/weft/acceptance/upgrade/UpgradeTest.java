@@ -1,6 +1,7 @@
 package dev.weft.acceptance.upgrade;
 
 import static dev.weft.acceptance.upgrade.StoredCluster.FIXTURES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,17 +12,18 @@ import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Folders and a backup that an older build wrote must open, read the same, and train on to the bits which that build
- * reached. {@code src/test/upgrade/README.md} says how they were made.
+ * Folders and a backup that an older build wrote must open, read and score the same, and train on.
+ * {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
     private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73");
@@ -31,20 +33,15 @@ final class UpgradeTest {
 
     @ParameterizedTest
     @FieldSource("RELEASES")
-    void oldFoldersOpenAndTheirJobGoesOn(String release) throws IOException {
-        long started = Instant.now().getEpochSecond();
+    void oldFoldersOpenAndTheirJobEndsAtItsLastCommit(String release) throws IOException {
         StoredCluster.unpack(release, "folders.tar.gz", folder);
+        List<Path> spools =
+                storedFiles(file -> Files.readString(file, ISO_8859_1).contains("\"shuffle\""));
+        assertThat(spools).isNotEmpty();
         try (var cluster = new StoredCluster(Distribution.launcher(), folder);
                 Sql admin = cluster.admin();
                 Sql ann = cluster.connect("ann", "her first password")) {
-            String lastJob = "SELECT max_by(%s, job_id) FROM system.jobs WHERE model = 'interrupted'";
-            Await.until(
-                    "the interrupted job ends",
-                    () -> admin.value(lastJob.formatted("ended_at IS NOT NULL")).equals(true));
-            assertThat(admin.value(lastJob.formatted("coalesce(error, state)"))).isEqualTo("finished");
-            assertThat(admin.doubleValue(lastJob.formatted("to_unixtime(ended_at)")))
-                    .as("this build ended the job")
-                    .isGreaterThanOrEqualTo(started);
+            theInterruptedJobHasEnded(admin);
 
             assertThat(ann.value("SELECT total FROM shop.takings")).hasToString("31.49");
             assertThatThrownBy(() -> ann.run("SELECT * FROM shop.orders")).hasMessageContaining("Access Denied");
@@ -60,6 +57,9 @@ final class UpgradeTest {
             showCreateReproduces(admin, "regression", 20);
             showCreateReproduces(admin, "program", 20);
             showCreateReproduces(admin, "untrained", 10);
+            oldWorkIsNotDoneAgain(admin);
+            noRowChangesSides(release, admin);
+            Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
 
@@ -83,6 +83,63 @@ final class UpgradeTest {
         }
     }
 
+    private static void theInterruptedJobHasEnded(Sql sql) {
+        long last = sql.longValue("SELECT max(version) FROM interrupted.versions");
+        assertThat(last).isBetween(20L, 999L);
+        assertThat(sql.rows("SELECT state, error FROM system.jobs WHERE model = 'interrupted' ORDER BY job_id")
+                        .getLast())
+                .containsExactly(
+                        "failed",
+                        "An upgrade ended this job at its last commit, version %d; a new TRAIN goes on from there"
+                                .formatted(last));
+        sql.execute("TRAIN MODEL interrupted FOR 1 ITERATIONS");
+        assertThat(sql.column("SELECT id % 2 FROM TABLE(training_batch('interrupted', " + (last + 1) + "))"))
+                .as("the new job reads the table as it is now")
+                .hasSize(16)
+                .containsOnly(1L);
+    }
+
+    private void oldWorkIsNotDoneAgain(Sql sql) throws IOException {
+        assertThatThrownBy(() -> sql.run("SELECT * FROM TABLE(training_batch('classifier', 30))"))
+                .hasMessageContaining("An older release trained iteration 30");
+
+        List<Object> names =
+                sql.column("SELECT file FROM system.placement WHERE model = 'classifier' AND version >= 30");
+        for (Path copy : storedFiles(file -> names.contains(file.getFileName().toString()))) {
+            Files.deleteIfExists(copy);
+        }
+        assertThatThrownBy(() -> sql.run("TRAIN MODEL classifier FOR 1 ITERATIONS"))
+                .hasMessageContaining("an older release made version 30, so it cannot be computed again");
+    }
+
+    /** Both models have a holdout and no id. A rate this low leaves the weights alone, so only other rows could change the loss. */
+    private static void noRowChangesSides(String release, Sql sql) {
+        if (release.equals("19a2af73")) {
+            sql.execute("ALTER MODEL repeated SET (learning_rate = 1e-30)");
+            sql.execute("TRAIN MODEL repeated TO VERSION 20");
+            assertThat(sql.doubleValue("SELECT holdout_loss FROM repeated.versions WHERE version = 20"))
+                    .isEqualTo(1.1081737279891968);
+        } else if (release.equals("ad0d0f4c")) {
+            sql.execute("INSERT INTO examples SELECT * FROM examples");
+            assertThatThrownBy(() -> sql.run("TRAIN MODEL nameless FOR 10 ITERATIONS"))
+                    .hasMessageContaining("would move rows between the sides")
+                    .hasMessageContaining("SHOW CREATE MODEL");
+            showCreateTrains(sql, "nameless", 10);
+        }
+    }
+
+    private List<Path> storedFiles(DirectoryStream.Filter<Path> wanted) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int node = 0; node < 3; node++) {
+            try (var store = Files.newDirectoryStream(
+                    folder.resolve("node-" + node).resolve("store"),
+                    file -> Files.isRegularFile(file) && wanted.accept(file))) {
+                store.forEach(files::add);
+            }
+        }
+        return files;
+    }
+
     private static void printsWhatTheOldBuildPrinted(String release, Sql sql) throws IOException {
         Path check = FIXTURES.resolve(release).resolve("check.sql");
         assertThat(check).hasContent(Script.replay(Files.readString(check), sql));
@@ -92,13 +149,18 @@ final class UpgradeTest {
     /** The statement must spell out whatever the stored model does differently from today's defaults. */
     private static void showCreateReproduces(Sql sql, String model, int version) {
         sql.execute("TRAIN MODEL %s TO VERSION %d".formatted(model, version));
-        String statement = (String) sql.value("SHOW CREATE MODEL " + model);
-        sql.execute(statement.replaceFirst("CREATE MODEL " + model, "$0_again"));
-        sql.execute("TRAIN MODEL %s_again TO VERSION %d".formatted(model, version));
+        String statement = showCreateTrains(sql, model, version);
 
         String fingerprint = "SELECT fingerprint FROM %s.versions WHERE version = " + version;
         assertThat(sql.value(fingerprint.formatted(model + "_again")))
                 .as(statement)
                 .isEqualTo(sql.value(fingerprint.formatted(model)));
+    }
+
+    private static String showCreateTrains(Sql sql, String model, int version) {
+        String statement = (String) sql.value("SHOW CREATE MODEL " + model);
+        sql.execute(statement.replaceFirst("CREATE MODEL " + model, "$0_again"));
+        sql.execute("TRAIN MODEL %s_again TO VERSION %d".formatted(model, version));
+        return statement;
     }
 }

@@ -61,7 +61,6 @@ record Statements(World world, Boot gateway) {
                     0,
                     List.of(),
                     Optional.empty(),
-                    Encoding.Copies.TOGETHER,
                     false);
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))

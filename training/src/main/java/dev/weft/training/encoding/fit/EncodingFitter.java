@@ -92,7 +92,6 @@ public final class EncodingFitter {
                 exampleBytes,
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
-                Encoding.Copies.NUMBERED,
                 true);
     }
 

@@ -236,10 +236,7 @@ public final class ClusterValidator implements Validator {
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
         Encoding encoding = recipe.model().encoding(store);
         var task = new SourceScan.Validate(
-                new Scorers.Subject(recipe.model(), version),
-                encoding.columns(),
-                CopyNumbering.forSides(encoding),
-                encoding.exactHashes());
+                new Scorers.Subject(recipe.model(), version), encoding.columns(), CopyNumbering.forSides(encoding));
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
         try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {

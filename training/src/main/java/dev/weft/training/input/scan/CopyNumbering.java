@@ -16,21 +16,18 @@ import java.util.Optional;
  */
 public record CopyNumbering(
         List<String> columns, Optional<String> id, Optional<Holdout> holdout, long fittedRows, long fittedStoredRows) {
-    /** What a scan for the held-out rows needs. It is empty for a model that is older than the numbering. */
-    static Optional<CopyNumbering> forSampling(Encoding encoding) {
-        return encoding.copies() == Encoding.Copies.NUMBERED
-                ? Optional.of(new CopyNumbering(
-                        encoding.columns(),
-                        encoding.id().map(Encoding.Id::column),
-                        encoding.holdout(),
-                        encoding.rows(),
-                        encoding.storedRows()))
-                : Optional.empty();
+    static CopyNumbering of(Encoding encoding) {
+        return new CopyNumbering(
+                encoding.columns(),
+                encoding.id().map(Encoding.Id::column),
+                encoding.holdout(),
+                encoding.rows(),
+                encoding.storedRows());
     }
 
     /** What a scan needs to find each row's side. Under a condition the query finds that by itself. */
     public static Optional<CopyNumbering> forSides(Encoding encoding) {
-        return forSampling(encoding).filter(numbering -> numbering.holdout.isPresent());
+        return encoding.holdout().map(_ -> of(encoding));
     }
 
     /** Guesses for how many rows the numbers {@linkplain #matters matter}, if the source's tables now have so many. */

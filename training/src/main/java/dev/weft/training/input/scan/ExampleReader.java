@@ -2,9 +2,7 @@ package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.LabelEncoder;
-import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +14,7 @@ public final class ExampleReader {
     private final ExampleWriter examples;
     private final Optional<LabelEncoder> labels;
     private final int idColumn;
-    private final Optional<Holdout> holdout;
+    private final Optional<HoldoutSides> holdout;
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
@@ -24,11 +22,12 @@ public final class ExampleReader {
         idColumn = encoding.id()
                 .map(id -> SourceColumn.positionOf(id.column(), columns))
                 .orElse(-1);
-        holdout = encoding.holdout();
+        holdout = encoding.holdout().map(share -> new HoldoutSides(share, encoding.exactHashes(), idColumn, columns));
     }
 
     boolean isUsable(RowPage rowPage, int row) {
-        return Double.isFinite(label(rowPage, row)) && !fallsInHoldout(rowPage, row);
+        return Double.isFinite(label(rowPage, row))
+                && (holdout.isEmpty() || !holdout.get().holdsOut(rowPage, row));
     }
 
     /**
@@ -36,27 +35,8 @@ public final class ExampleReader {
      * returns no other rows.
      */
     boolean isHeldOut(RowPage rowPage, int row) {
-        return Double.isFinite(label(rowPage, row)) && (holdout.isEmpty() || fallsInHoldout(rowPage, row));
-    }
-
-    /**
-     * Whether a row is held out. A row with an id goes by that alone, so that it stays on its side when it is updated.
-     */
-    private boolean fallsInHoldout(RowPage rowPage, int row) {
-        if (holdout.isEmpty()) {
-            return false;
-        }
-        boolean named = idColumn >= 0 && !rowPage.column(idColumn).isNull(row);
-        return holdout.get()
-                .takes(named ? rowPage.column(idColumn).hash(row) : rowPage.ofThisCopy(content(rowPage, row), row));
-    }
-
-    private long content(RowPage rowPage, int row) {
-        long hash = 0;
-        for (Cells column : rowPage.columns()) {
-            hash = RowHashes.combine(hash, column.hash(row));
-        }
-        return hash;
+        return Double.isFinite(label(rowPage, row))
+                && (holdout.isEmpty() || holdout.get().holdsOut(rowPage, row));
     }
 
     void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {

@@ -12,9 +12,6 @@ import java.util.Map;
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
-    /** See {@link dev.weft.training.input.Feeds#hasTheRowsThatItHad}. */
-    boolean hasTheRowsThatItHad(FrozenQuery source);
-
     List<SourceColumn> columns(FrozenQuery source);
 
     /** The rows of the stored tables that a source reads, which are known without reading them. */

@@ -30,9 +30,6 @@ public record SourceScan(String id, Task task) {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
 
-        /** See {@link Encoding#exactHashes}. */
-        boolean exactHashes();
-
         /** Whether the task needs only the hashes of most rows. */
         default boolean encodesFewRows() {
             return false;
@@ -49,11 +46,6 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return roles.columns().stream().map(SourceColumn::name).toList();
-        }
-
-        @Override
-        public boolean exactHashes() {
-            return true;
         }
     }
 
@@ -72,11 +64,6 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return encoding.columns();
-        }
-
-        @Override
-        public boolean exactHashes() {
-            return encoding.exactHashes();
         }
     }
 
@@ -104,11 +91,6 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return encoding.columns();
-        }
-
-        @Override
-        public boolean exactHashes() {
-            return encoding.exactHashes();
         }
     }
 
@@ -141,15 +123,10 @@ public record SourceScan(String id, Task task) {
         public List<String> columns() {
             return draw.columns();
         }
-
-        @Override
-        public boolean exactHashes() {
-            return draw.exactHashes();
-        }
     }
 
     /**
-     * Keeps a sample of at most so many held-out rows. Copies count as one unless they are numbered.
+     * Keeps a sample of at most so many held-out rows.
      *
      * @param rankMax rows of a higher rank are passed over
      */
@@ -161,7 +138,7 @@ public record SourceScan(String id, Task task) {
 
         @Override
         public Optional<CopyNumbering> numbering() {
-            return CopyNumbering.forSampling(encoding);
+            return Optional.of(CopyNumbering.of(encoding));
         }
 
         @Override
@@ -173,16 +150,10 @@ public record SourceScan(String id, Task task) {
         public List<String> columns() {
             return encoding.columns();
         }
-
-        @Override
-        public boolean exactHashes() {
-            return encoding.exactHashes();
-        }
     }
 
     /** Scores the held-out rows. */
-    public record Validate(
-            Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering, boolean exactHashes)
+    public record Validate(Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering)
             implements Task {}
 
     /** What is spooled of a row. */

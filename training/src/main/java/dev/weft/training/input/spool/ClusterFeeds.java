@@ -74,11 +74,6 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public boolean hasTheRowsThatItHad(FrozenQuery source) {
-        return sourceEngine.hasTheRowsThatItHad(source);
-    }
-
-    @Override
     public Fitted fit(FrozenQuery source, EncodingOptions options) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
@@ -150,8 +145,10 @@ public final class ClusterFeeds implements Feeds {
 
     /** The text of each id in a batch, found by drawing that batch again. It runs on a gateway. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
-        if (!hasTheRowsThatItHad(spec.source())) {
-            throw FeedException.olderBatches();
+        if (!spec.source().isOfThisRelease()) {
+            throw new FeedException(
+                    "An older release trained iteration %d, and may have fed other rows than this one would, so its batch cannot be listed"
+                            .formatted(iteration));
         }
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);

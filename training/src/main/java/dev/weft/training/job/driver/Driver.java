@@ -69,7 +69,6 @@ final class Driver implements AutoCloseable {
     private final Validator validator;
     private final LayoutController layoutController;
     private final Job job;
-    private final Feeds feeds;
     private final JobFeeds jobFeeds;
 
     private final JobGoal goal;
@@ -97,7 +96,6 @@ final class Driver implements AutoCloseable {
         this.job = job;
         this.layoutController = new LayoutController(cluster, clusterPlanner, job);
         this.attempt = job.attempt();
-        this.feeds = feeds;
         this.jobFeeds = new JobFeeds(feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
         long deadline = job.terms()
@@ -295,13 +293,12 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        ResumePoint found =
+        ResumePoint resumePoint =
                 ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
-        Optional<HoldoutTrend> trend = found.trend(snapshot);
+        Optional<HoldoutTrend> trend = resumePoint.trend(snapshot);
         if (trend.filter(HoldoutTrend::stopped).isPresent()) {
             return new DriverEvent.Converged();
         }
-        ResumePoint resumePoint = found.orCheckOfOlderWork(snapshot, recorded, store, feeds);
         Model model = resumePoint.recipe().model();
         sampleWhilePlanning(resumePoint, model);
         AttemptLayout attemptLayout = layoutController.assign(

@@ -4,9 +4,6 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Store;
-import dev.weft.training.input.Feeds;
-import dev.weft.training.job.records.Job;
-import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.version.DamageProbe;
@@ -22,8 +19,7 @@ import java.util.Optional;
  *
  * @param from empty to start from nothing
  * @param restoring the committed version that the attempt computes again
- * @param loss what is lost of the latest version. It is empty if that version is only computed again to {@linkplain
- *     #orCheckOfOlderWork check it}
+ * @param loss what is lost of the latest version, if the attempt computes one again
  */
 record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Version> restoring, Optional<String> loss) {
     /**
@@ -58,10 +54,10 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
             lost = Optional.of(version);
             firstLoss = firstLoss.or(() -> loss);
             if (version.origin().isPresent()) {
-                throw new ModelException(
-                        ModelException.Reason.LOST,
-                        "%s, and no iteration made version %d, so it cannot be computed again; RESTORE VERSION can go back to one that is whole"
-                                .formatted(firstLoss.orElseThrow(), version.number()));
+                throw beyondComputing(firstLoss.orElseThrow(), "no iteration", version);
+            }
+            if (!Versions.recipeOf(snapshot, model, version).source().isOfThisRelease()) {
+                throw beyondComputing(firstLoss.orElseThrow(), "an older release", version);
             }
         }
         TrainingRecipe recipe =
@@ -74,40 +70,11 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
         return new ResumePoint(recipe, Optional.empty(), lost, firstLoss);
     }
 
-    /**
-     * This point, unless an older release made the job's versions so far. Its query may give other rows today, since faults of the
-     * engine have been mended, and nothing was recorded that they could be compared with. So the job first computes its latest version
-     * again, from the oldest whole one since its start, and goes on only if the weights are the same. If that leaves out some of its
-     * iterations, its query must be one that no such fault can have touched.
-     */
-    ResumePoint orCheckOfOlderWork(Snapshot snapshot, Job job, Store store, Feeds feeds) {
-        long latest = from.map(Version::number).orElse(0L);
-        boolean goesOnFromOlderWork = !recipe.source().mendedEngine()
-                && restoring.isEmpty()
-                && job.iterationsUpTo(latest) > 0
-                && latest < job.terms().target().orElse(Long.MAX_VALUE);
-        if (!goesOnFromOlderWork) {
-            return this;
-        }
-        if (recipe.after() < 0) {
-            return new ResumePoint(recipe, Optional.empty(), from, Optional.empty());
-        }
-        Version oldest = Versions.all(snapshot, recipe.model()).stream()
-                .filter(version -> version.number() >= recipe.after() && version.number() < latest)
-                .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
-                .findFirst()
-                .orElseThrow(
-                        () -> Jobs.cannotContinueOlderWork("no version is left from which its work could be checked"));
-        if (oldest.number() > recipe.after() && !feeds.hasTheRowsThatItHad(recipe.source())) {
-            throw Jobs.cannotContinueOlderWork(
-                    "a mended fault may have changed the rows of the model's query, which cannot be checked before version %d"
-                            .formatted(oldest.number()));
-        }
-        return new ResumePoint(recipe, Optional.of(oldest), from, Optional.empty());
-    }
-
-    boolean checksOlderWork() {
-        return restoring.isPresent() && loss.isEmpty();
+    private static ModelException beyondComputing(String loss, String maker, Version version) {
+        return new ModelException(
+                ModelException.Reason.LOST,
+                "%s, and %s made version %d, so it cannot be computed again; RESTORE VERSION can go back to one that is whole"
+                        .formatted(loss, maker, version.number()));
     }
 
     /** The held-out losses so far. They count on from run to run, until the tables or the options change. */

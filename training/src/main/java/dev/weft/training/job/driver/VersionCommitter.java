@@ -156,9 +156,6 @@ final class VersionCommitter {
         if (resumePoint.restoring().isEmpty()) {
             return Jobs.commit(snapshot, run, commit.parent(), version, lease);
         }
-        if (resumePoint.checksOlderWork()) {
-            return Jobs.acceptOlderWork(snapshot, run, resumePoint.restoring().get(), version);
-        }
         try {
             return Jobs.replaceLost(snapshot, run, version, lease);
         } catch (ModelException e) {

@@ -107,13 +107,6 @@ public record Job(
         return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending, counts);
     }
 
-    Job withOlderWorkAccepted() {
-        TrainingRecipe older = recipe.orElseThrow();
-        var accepted =
-                new TrainingRecipe(older.after(), older.model(), older.source().ofMendedEngine());
-        return new Job(id, terms, attempt, stopping, Optional.of(accepted), ending, counts);
-    }
-
     Job askedToStop() {
         return new Job(id, terms, attempt, true, recipe, ending, counts);
     }

@@ -196,24 +196,6 @@ public final class Jobs {
         return transaction.build();
     }
 
-    /** Records that this release has computed the same version as the older one that began the job, which may therefore go on. */
-    public static Transaction acceptOlderWork(Snapshot snapshot, RunId run, Version original, Version recomputed) {
-        Job job = current(snapshot, run);
-        if (!original.fingerprint().equals(recomputed.fingerprint())) {
-            throw cannotContinueOlderWork(
-                    "this one computes other weights for version %d, as it does if a mended fault has changed the rows of the model's query"
-                            .formatted(original.number()));
-        }
-        return put(Transaction.on(snapshot).requireUnchanged(key(job.id())), job.withOlderWorkAccepted())
-                .build();
-    }
-
-    public static ModelException cannotContinueOlderWork(String reason) {
-        return ModelException.invalid(
-                "An older release began this job, and %s; its versions are kept, and a new TRAIN goes on from them",
-                reason);
-    }
-
     private static Transaction.Builder guarded(Snapshot snapshot, RunId run, Version version, Lease lease) {
         checkState(version.minCopies() >= MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
         return lease.guard(Transaction.on(snapshot))

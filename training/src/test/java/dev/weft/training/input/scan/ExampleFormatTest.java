@@ -39,7 +39,6 @@ final class ExampleFormatTest {
             0,
             List.of(),
             Optional.empty(),
-            Encoding.Copies.TOGETHER,
             false);
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),

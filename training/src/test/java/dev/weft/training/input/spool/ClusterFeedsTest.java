@@ -160,9 +160,9 @@ final class ClusterFeedsTest {
     }
 
     @Test
-    void theBatchesOfAnOlderReleaseAreNotListedIfItsRowsMayHaveChanged() {
+    void theBatchesOfAnOlderReleaseAreNotListed() {
         start(7, row -> row);
-        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, false);
+        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, 0);
         assertThatThrownBy(
                         () -> cluster.feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
                 .isInstanceOf(FeedException.class)

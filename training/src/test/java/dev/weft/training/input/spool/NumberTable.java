@@ -36,9 +36,6 @@ final class NumberTable implements SourceEngine {
 
     IntUnaryOperator hashOfValue = IntUnaryOperator.identity();
 
-    /** Whether the query of an older release is sure to have its rows. */
-    boolean plain;
-
     Runnable afterEachScan = () -> {};
     private final IntUnaryOperator values;
 
@@ -86,11 +83,6 @@ final class NumberTable implements SourceEngine {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         return new FrozenQuery(query, "", List.of(), List.of(), 0);
-    }
-
-    @Override
-    public boolean hasTheRowsThatItHad(FrozenQuery source) {
-        return source.mendedEngine() || plain;
     }
 
     @Override

@@ -51,8 +51,7 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
     }
 
     InputColumns input(Map<String, Argument> arguments, List<String> columns) {
-        return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns))
-                .withExactHashes(scan.task().exactHashes());
+        return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns));
     }
 
     /** The column that numbers the copies of each row from 0. */

@@ -134,13 +134,6 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
-    public boolean hasTheRowsThatItHad(FrozenQuery source) {
-        return source.mendedEngine()
-                || translated(
-                        () -> queries().isPlain(statement(source, source.query().sql())));
-    }
-
-    @Override
     public List<SourceColumn> columns(FrozenQuery source) {
         return translated(() ->
                         queries().describe(statement(source, source.query().sql())))

@@ -26,14 +26,6 @@ final class SourceDatabaseTest {
     private static final FrozenQuery TODAYS = new FrozenQuery(
             new SourceQuery("", "weft", "main", "ann"), Json.write(FrozenTables.NONE), List.of(), List.of(), 0);
 
-    @Test
-    void aQueryOfAnOlderReleaseIsSureToHaveItsRowsOnlyIfItIsPlain() {
-        FrozenQuery older = Json.read(Json.write(TODAYS).replace(",\"mendedEngine\":true", ""), FrozenQuery.class);
-        assertThat(over((_, _, _) -> true).hasTheRowsThatItHad(older)).isTrue();
-        assertThat(over((_, _, _) -> false).hasTheRowsThatItHad(older)).isFalse();
-        assertThat(over((_, _, _) -> false).hasTheRowsThatItHad(TODAYS)).isTrue();
-    }
-
     /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */
     @Test
     void theNumberingOfCopiesHasNoSayInHowASourceIsSliced() {
@@ -75,7 +67,7 @@ final class SourceDatabaseTest {
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
         var source = new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0);
         var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty(), 1, 0);
-        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering), true);
+        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering));
         database.scan(source, new SourceScan("first", task));
         database.scan(source, new SourceScan("second", task));
         return queries;

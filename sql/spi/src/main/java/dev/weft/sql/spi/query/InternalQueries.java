@@ -17,9 +17,6 @@ public interface InternalQueries {
     /** Which of its settings the values of each column of a query depend on, in the columns' order. It does not run the query. */
     List<Set<ClientSetting>> settingsRead(InternalQuery query);
 
-    /** Whether a query is too plain for any of the faults that we have mended in the engine. It does not run the query. */
-    boolean isPlain(InternalQuery query);
-
     /** Plans a query without running it. */
     QueryEstimate estimate(InternalQuery query);
 

@@ -18,7 +18,6 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
-import dev.weft.sql.trino.mend.PlainPlans;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
 import dev.weft.sql.trino.preempt.CpuLimit;
@@ -153,11 +152,6 @@ public final class GatewayQueries implements InternalQueries {
             PlanNode plan = unoptimizedPlan(session, parsed);
             return SettingsOfColumns.of(plan, plan.getOutputSymbols(), session.getTimeZoneKey());
         });
-    }
-
-    @Override
-    public boolean isPlain(InternalQuery query) {
-        return inSession(query, (session, parsed) -> PlainPlans.isPlain(unoptimizedPlan(session, parsed)));
     }
 
     private PlanNode unoptimizedPlan(Session session, Query query) {

@@ -27,7 +27,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 
@@ -56,12 +55,7 @@ public final class ToyFeeds implements Feeds {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         Entry table = snapshot.get(TABLE).orElseThrow();
-        return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0, !world.olderRelease);
-    }
-
-    @Override
-    public boolean hasTheRowsThatItHad(FrozenQuery source) {
-        return source.mendedEngine() || world.plainQuery;
+        return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0);
     }
 
     @Override
@@ -167,8 +161,7 @@ public final class ToyFeeds implements Feeds {
                 if (!sources.containsKey(spool)) {
                     sources.put(spool, ToyFeeds.read(store, spool.index()));
                 }
-                boolean wrong = world.olderRelease && world.wrongBatchOfOlderRelease.equals(OptionalLong.of(iteration));
-                into.set(0, 0, Arithmetic.batch(sources.get(spool) + (wrong ? 1 : 0), iteration));
+                into.set(0, 0, Arithmetic.batch(sources.get(spool), iteration));
             }
 
             @Override

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -55,15 +54,6 @@ public final class World extends SimulatedWorld {
 
     /** Whether tiles have shapes but no values, so that a model of any size fits. */
     public boolean hollow;
-
-    /** Whether queries are frozen and read as by an older release. */
-    public boolean olderRelease;
-
-    /** Whether the model's query is too plain for that release's faults. */
-    public boolean plainQuery;
-
-    /** The iteration for whose batch that release gives other rows. */
-    public OptionalLong wrongBatchOfOlderRelease = OptionalLong.empty();
 
     final Map<String, Gang> gangs = new HashMap<>();
     final Map<Address, Server> serversByAddress = new HashMap<>();

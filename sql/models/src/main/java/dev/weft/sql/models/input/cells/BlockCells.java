@@ -32,14 +32,7 @@ final class BlockCells implements Cells {
     /** The elements of an array of REAL that has no NULL among them: the bulk of most large sources. */
     private final IntArrayBlock reals;
 
-    private final boolean exactHashes;
-
     BlockCells(Type type, Block block) {
-        this(type, block, false);
-    }
-
-    BlockCells(Type type, Block block, boolean exactHashes) {
-        this.exactHashes = exactHashes;
         this.type = type;
         this.block = block;
         scalar = switch (type) {
@@ -137,7 +130,7 @@ final class BlockCells implements Cells {
             return VectorHash.OF_NULL;
         }
         if (type == scalar) {
-            return exactHashes ? form.exactHash(type, block, row) : form.hash(type, block, row);
+            return form.exactHash(type, block, row);
         }
         return type instanceof MapType || form == ScalarForm.TEXT ? bagHash(row) : vectorHash(row);
     }
@@ -148,7 +141,7 @@ final class BlockCells implements Cells {
             case DictionaryBlock coded
             when isWorthDecodingFirst(coded) -> {
                 long[] hashes = new long[coded.getDictionary().getPositionCount()];
-                new BlockCells(type, coded.getDictionary(), exactHashes).hashes(hashes);
+                new BlockCells(type, coded.getDictionary()).hashes(hashes);
                 Arrays.setAll(into, row -> hashes[coded.getId(row)]);
                 return;
             }

@@ -24,17 +24,8 @@ import java.util.stream.IntStream;
  * The columns that a table function takes from its input. It travels in the function's handle.
  *
  * @param positions where each is among all of the input's columns
- * @param exactHashes see {@link dev.weft.training.encoding.Encoding#exactHashes}. Only the scans of a source need them
  */
-public record InputColumns(List<String> names, List<Type> types, List<Integer> positions, boolean exactHashes) {
-    public InputColumns(List<String> names, List<Type> types, List<Integer> positions) {
-        this(names, types, positions, false);
-    }
-
-    public InputColumns withExactHashes(boolean exact) {
-        return new InputColumns(names, types, positions, exact);
-    }
-
+public record InputColumns(List<String> names, List<Type> types, List<Integer> positions) {
     /** Finds columns by name. A column without a name goes by the name under which Trino shows it. */
     public static InputColumns select(TableArgument input, List<String> wanted) {
         List<RowType.Field> fields = input.getRowType().getFields();
@@ -80,7 +71,7 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
             cells.add(
                     fetchers.containsKey(column)
                             ? new StubCells(block, fetchers.get(column))
-                            : new BlockCells(types.get(column), block, exactHashes));
+                            : new BlockCells(types.get(column), block));
         }
         return new RowPage(page.getPositionCount(), cells);
     }

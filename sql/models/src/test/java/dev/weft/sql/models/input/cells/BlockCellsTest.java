@@ -50,33 +50,30 @@ final class BlockCellsTest {
     }
 
     @Test
-    void exactHashesTellNeighboursApartAndOlderOnesStayAsTheyWere() {
-        assertToldApartOnlyExactly(
+    void hashesTellApartNeighboursThatADoubleWouldRoundTogether() {
+        assertToldApart(
                 DecimalType.createDecimalType(20),
                 Int128.valueOf("89440000000000000000"),
                 Int128.valueOf("89440000000000000001"));
-        assertToldApartOnlyExactly(
-                DecimalType.createDecimalType(18, 17), 100_000_000_000_000_000L, 100_000_000_000_000_001L);
-        assertToldApartOnlyExactly(TIMESTAMP_NANOS, new LongTimestamp(7, 0), new LongTimestamp(7, 1000));
-        assertToldApartOnlyExactly(
+        assertToldApart(DecimalType.createDecimalType(18, 17), 100_000_000_000_000_000L, 100_000_000_000_000_001L);
+        assertToldApart(TIMESTAMP_NANOS, new LongTimestamp(7, 0), new LongTimestamp(7, 1000));
+        assertToldApart(
                 TIMESTAMP_TZ_MICROS,
                 LongTimestampWithTimeZone.fromEpochMillisAndFraction(7, 0, UTC_KEY),
                 LongTimestampWithTimeZone.fromEpochMillisAndFraction(7, 1_000_000, UTC_KEY));
     }
 
-    private static void assertToldApartOnlyExactly(Type type, Object round, Object neighbour) {
+    private static void assertToldApart(Type type, Object round, Object neighbour) {
         BlockBuilder column = type.createBlockBuilder(null, 2);
         TypeUtils.writeNativeValue(type, column, round);
         TypeUtils.writeNativeValue(type, column, neighbour);
         Block coded = DictionaryBlock.create(3, column.build(), new int[] {0, 1, 1});
-        long[] older = new long[3];
-        new BlockCells(type, coded, false).hashes(older);
-        var exact = new BlockCells(type, coded, true);
-        long[] newer = new long[3];
-        exact.hashes(newer);
+        var cells = new BlockCells(type, coded);
+        long[] hashes = new long[3];
+        cells.hashes(hashes);
 
-        assertThat(older).containsOnly(newer[0]);
-        assertThat(newer[1]).isNotEqualTo(newer[0]).isEqualTo(exact.hash(1));
+        assertThat(hashes[0]).isEqualTo(ScalarForm.of(type).hash(type, coded, 0));
+        assertThat(hashes[1]).isNotEqualTo(hashes[0]).isEqualTo(cells.hash(1));
     }
 
     private static void assertAgreement(Type type, Object... values) {
