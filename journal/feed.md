@@ -1,6 +1,6 @@
 # The feed: a uniform sample that does not show where the rows are
 
-The form of a spooled row, and how passes differ, have since [changed](sparse-spool.md).
+The form of a spooled row, and how passes differ, have since [changed](sparse-spool.md). The groups of copies below proved wrong, and [were replaced](dealing-copies.md).
 
 ## The problem
 

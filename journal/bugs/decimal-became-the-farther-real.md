@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none
-- **Test:** the script `answers/casts.sql`, `PlainPlansTest.norIsADecimalThatMayHaveBecomeAnotherReal`
+- **Test:** the script `answers/casts.sql`
 
 **How it showed.** `CAST(DECIMAL '16777217.000000001' AS real)` was rounded down. The tests were not run without the fix.
 

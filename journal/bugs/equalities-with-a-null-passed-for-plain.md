@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
-- **Test:** `PlainPlansTest.norIsAnEqualityWithWhatMayBeNull`
+- **Test:** `UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit`
 
 **How it showed.** ad0d0f4c trained a model on `k = 1 OR k = 2 OR k = IF(false, 1)`, and so on the rows in which `k` is NULL too. This build then listed another batch for that iteration, without a word. The test fails without the fix.
 
@@ -16,3 +16,5 @@
 **Cost.** An older query that compares for equality with a computed constant, such as `current_date`, is no longer plain.
 
 **Second look.** It was only read, for a NULL under a cast. That is refused too.
+
+**Since.** This check is gone, with its tests. Equal bits are now promised [only within a release](../equal-bits-within-a-release.md).

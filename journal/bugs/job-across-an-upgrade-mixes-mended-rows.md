@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** not recorded; it was found by reading
 - **Reproduction:** none; it is a cousin of F7
-- **Test:** `OlderJobTest`, `UpgradeTest.oldFoldersOpenAndTheirJobGoesOn`
+- **Test:** `UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit`
 
 **How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, and is NULL now, but a job of ad0d0f4c whose query has it was taken up again.
 
@@ -20,3 +20,5 @@ The job that must fail is shown in the simulation, and the one that must go on a
 **Cost.** A job that runs across the upgrade does its work so far twice, and a job with a time loses that much of it. `FrozenQuery` has `mendedEngine`, whose absence means an older release.
 
 **Second look.** Read: the check writes no version and frees none, and a job that it fails keeps them all. It had two gaps, which are mended: [iterations before the oldest version](older-job-is-checked-only-since-its-oldest-version.md), and [`training_batch`](older-batches-are-listed-from-mended-rows.md).
+
+**Since.** This check is gone, with its tests. Equal bits are now promised [only within a release](../equal-bits-within-a-release.md).

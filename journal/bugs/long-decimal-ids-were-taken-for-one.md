@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a tester of the core, on a84f818c
 - **Reproduction:** none
-- **Test:** the script `feed/long-ids.sql`, `BlockCellsTest.exactHashesTellNeighboursApartAndOlderOnesStayAsTheyWere`
+- **Test:** the script `feed/long-ids.sql`, `BlockCellsTest.hashesTellApartNeighboursThatADoubleWouldRoundTogether`
 
 **How it showed.** With ids of 20 digits that follow each other, a holdout of a fifth took none of 5,000 rows, so no job was published. On 2.2 million rows, `training_batch` listed 611 different ids in a batch of 4,096. That case holds now; the two tests were not run without the fix.
 

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
-- **Test:** `PlainPlansTest`, `SourceDatabaseTest.aQueryOfAnOlderReleaseIsSureToHaveItsRowsOnlyIfItIsPlain`, `ClusterFeedsTest.theBatchesOfAnOlderReleaseAreNotListedIfItsRowsMayHaveChanged`, `ClusterFeedsTest.norAreThoseAmongWhoseRepeatedRowsSomeShareAHash`
+- **Test:** `UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit`
 
 **How it showed.** By reading, and in a test of the check alone. `k IN (1, 2, NULL)` was true where `k` is NULL, so the older release had more rows, and other batches.
 
@@ -18,3 +18,5 @@ Nine models were trained by ad0d0f4c and opened by this build. Before the fix, t
 **Cost.** An older iteration of a model on a join, a group or a list is refused, although its rows were nearly always the same.
 
 **Second look.** `PlainPlans` was read against every mended fault, and fifteen conditions were trained by ad0d0f4c and listed by this build. [Equalities with a NULL](equalities-with-a-null-passed-for-plain.md) got through, and are mended; the refusal of rows that share a hash now has a test, which fails without it.
+
+**Since.** This check is gone, with its tests. Equal bits are now promised [only within a release](../equal-bits-within-a-release.md).

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
-- **Test:** `OlderJobTest.itFailsAlsoIfTheVersionThatItStartedWithIsNoLongerKept`
+- **Test:** `UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit`
 
 **How it showed.** In the simulation, with one wrong batch before the job's oldest version. The job went on, and ended with weights that neither release alone would have made.
 
@@ -17,3 +17,5 @@ Vectors that shared a hash are still found only by the iterations that are compu
 **Cost.** Such a job on a join, a group or a list fails although it was nearly always sound, and a new `TRAIN` must be given.
 
 **Second look.** Read: at least one interval is always computed again, and the rest depends on `PlainPlans`, which had [one gap](equalities-with-a-null-passed-for-plain.md). Merged vectors that occur in none of the checked batches still pass, as said above.
+
+**Since.** This check is gone, with its tests. Equal bits are now promised [only within a release](../equal-bits-within-a-release.md).
