@@ -12,23 +12,28 @@ CREATE MODEL enc_all WITH (label = 'size', id = 'id', hidden = ARRAY[8], batch_s
 SELECT * FROM enc_all.inputs ORDER BY position;
 > position | column_name | category | mean | scale
 > 0 | kg | NULL | 2.0 | 1.0
-> 1 | price | NULL | 10.5 | 1.0
-> 2 | carrier | east | 0.0 | 1.0
-> 3 | carrier | north | 0.0 | 1.0
-> 4 | carrier | (other) | 0.0 | 1.0
-> 5 | fragile | false | 0.0 | 1.0
-> 6 | fragile | true | 0.0 | 1.0
-> 7 | fragile | (other) | 0.0 | 1.0
-> 8 | sent | sin(week) | 0.0 | 1.0
-> 9 | sent | cos(week) | 0.0 | 1.0
-> 10 | shocks | 1 | 2.0 | 1.0
-> 11 | shocks | 2 | 5.0 | 1.0
-> 12 | tags | cold | 0.0 | 1.0
-> 13 | tags | heavy | 0.0 | 1.0
-> 14 | tags | (other) | 0.0 | 1.0
-> 15 | contents | books | 0.0 | 1.0
-> 16 | contents | glass | 0.0 | 1.0
-> 17 | contents | (other) | 0.0 | 1.0
+> 1 | kg | (null) | 0.0 | 1.0
+> 2 | price | NULL | 10.5 | 1.0
+> 3 | carrier | east | 0.0 | 1.0
+> 4 | carrier | north | 0.0 | 1.0
+> 5 | carrier | (other) | 0.0 | 1.0
+> 6 | carrier | (null) | 0.0 | 1.0
+> 7 | fragile | false | 0.0 | 1.0
+> 8 | fragile | true | 0.0 | 1.0
+> 9 | fragile | (other) | 0.0 | 1.0
+> 10 | sent | sin(week) | 0.0 | 1.0
+> 11 | sent | cos(week) | 0.0 | 1.0
+> 12 | sent | (null) | 0.0 | 1.0
+> 13 | shocks | 1 | 2.0 | 1.0
+> 14 | shocks | 2 | 5.0 | 1.0
+> 15 | shocks | 1 (null) | 0.0 | 1.0
+> 16 | shocks | 2 (null) | 0.0 | 1.0
+> 17 | tags | cold | 0.0 | 1.0
+> 18 | tags | heavy | 0.0 | 1.0
+> 19 | tags | (other) | 0.0 | 1.0
+> 20 | contents | books | 0.0 | 1.0
+> 21 | contents | glass | 0.0 | 1.5811388300841898
+> 22 | contents | (other) | 0.0 | 1.0
 
 -- A batch is full even when the source is smaller, and each pass has every labelled row once.
 -- quiet
@@ -64,7 +69,7 @@ FROM TABLE(sequence(1, 20000)) AS numbers(n);
 SELECT column_name, count(*) AS inputs, count_if(category LIKE 'z%') AS common FROM enc_many.inputs GROUP BY 1 ORDER BY 1;
 > column_name | inputs | common
 > word | 257 | 256
-> words | 2049 | 1
+> words | 2050 | 1
 
 -- What cannot be encoded
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT CAST(ROW(kg) AS ROW(a DOUBLE)) AS nested, size FROM parcels;
@@ -110,12 +115,15 @@ SELECT * FROM TABLE(feed_hashes('guess', TABLE(parcels)));
 SELECT * FROM TABLE(feed_repeats('guess', TABLE(parcels)));
 > ERROR: feed_repeats is for the database's own use
 
--- An input that overflows the arithmetic has no likeliest class, and is not right by luck.
-CREATE VIEW overflowing AS SELECT 1e300 AS kg, price, carrier, fragile, sent, shocks, tags, contents, size FROM parcels WHERE id = 2;
-SELECT prediction, probabilities FROM TABLE(predict('enc_all', TABLE(overflowing)));
+-- An input that overflows the arithmetic has no likeliest class, and is not right by luck. Only a raw number can do that.
+CREATE MODEL enc_unbounded WITH (label = 'size', hidden = ARRAY[8], standardize = false) AS SELECT kg, size FROM parcels;
+-- quiet
+TRAIN MODEL enc_unbounded FOR 1 ITERATION;
+CREATE VIEW overflowing AS SELECT 1e300 AS kg, size FROM parcels WHERE id = 2;
+SELECT prediction, probabilities FROM TABLE(predict('enc_unbounded', TABLE(overflowing)));
 > prediction | probabilities
 > NULL | [NaN, NaN, NaN]
-SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_all', TABLE(overflowing)));
+SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_unbounded', TABLE(overflowing)));
 > row_count | accuracy | log_loss | confusion_matrix
 > 1 | 0.0 | NULL | [[0, 0, 0], [0, 0, 0], [0, 0, 0]]
 

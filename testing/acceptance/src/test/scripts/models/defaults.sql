@@ -32,11 +32,11 @@ AS SELECT orderkey, custkey, shippriority, orderdate, nullif(orderstatus, 'F') A
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
 > orderkey | bigint | id | not an input | 0 | 0.0 | NULL | NULL
 > custkey | bigint | feature | number, less 755.4 and divided by 434.8 | 1 | 0.0 | NULL | It looks like a key but is read as a quantity; name it in embed, cast it to varchar, or make it the id
-> shippriority | integer | feature | number, as it is | 1 | 0.0 | NULL | It has only one value, so nothing can be learned from it
+> shippriority | integer | feature | number, held at 0 | 1 | 0.0 | NULL | It has only one value, so nothing can be learned from it
 > orderdate | date | feature | waves of the week, year | 4 | 0.0 | NULL | NULL
-> status | varchar(1) | feature | one of 3 categories, with (other) | 3 | 0.48693333333333333 | 0.0 | NULL
+> status | varchar(1) | feature | one of 3 categories, with (other); NULL is flagged | 4 | 0.48693333333333333 | 0.0 | NULL
 > seldom | varchar(15) | feature | a learned vector, of about 965 keys | 1 | 0.75 | NULL | Most rows are NULL
-> words | array(varchar(79)) | feature | bag of 1927 terms, and (other) | 1928 | 0.0 | 0.0 | NULL
+> words | array(varchar(79)) | feature | bag of 1927 terms, and (other) | 1929 | 0.0 | 0.0 | NULL
 > totalprice | double | label | one of 14996 classes | 0 | 0.0 | NULL | There are fewer than 10 rows for each class
 DROP MODEL price;
 

@@ -91,7 +91,7 @@ TRAIN MODEL keyed_again TO VERSION 200 WITH (nodes = 2);
 SELECT a.fingerprint, a.fingerprint = b.fingerprint AS alike, a.bytes = b.bytes AS as_large
 FROM keyed.versions a JOIN keyed_again.versions b USING (version) WHERE version = 200;
 > fingerprint | alike | as_large
-> 97fbd8e6eff42168 | true | true
+> 14018a646770c5da | true | true
 
 SELECT count(*) AS alike FROM keyed.embeddings a JOIN keyed_again.embeddings b USING (layer, key_id)
 WHERE to_array(a.block) = to_array(b.block);
@@ -159,7 +159,7 @@ CREATE MODEL capped WITH (label = 'late', max_categories = 300, max_terms = 2) A
 SELECT column_name, count(*) AS inputs FROM capped.inputs GROUP BY 1 ORDER BY 1;
 > column_name | inputs
 > port | 301
-> tags | 3
+> tags | 4
 
 -- A program of one's own reads groups of columns, and keys, by name.
 CREATE MODEL own WITH (

@@ -11,8 +11,8 @@ TRAIN MODEL pinned_classifier TO VERSION 60;
 
 SELECT version, fingerprint FROM pinned_classifier.versions WHERE version IN (0, 60) ORDER BY version;
 > version | fingerprint
-> 0 | 9211bbf970865c0c
-> 60 | 78db40662c4f315a
+> 0 | fdd2aeb2a8b7c50f
+> 60 | a60c42efe5d202f5
 
 CREATE MODEL pinned_regression WITH (
     label = 'x1', task = 'regression', hidden = ARRAY[23], activation = 'gelu', optimizer = 'sgd', batch_size = 50, seed = 12,

@@ -24,6 +24,7 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL plane;
 >     standardize = false,
 >     standardize_label = false,
 >     extrapolate_dates = false,
+>     mask_rate = 0.02,
 >     keep_versions = 3,
 >     keep_jobs = 7,
 >     geometry = 'block = 128')

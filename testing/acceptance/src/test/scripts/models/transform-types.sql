@@ -1,6 +1,6 @@
 -- TRANSFORM is computed in the types that the model's query had in training, whatever types are scored.
 CREATE TABLE pairs AS
-SELECT a, b, a / b > 0.5 AS y, code, CAST('ab' AS varchar(2)) AS tag, ARRAY[a] AS list, CAST(ROW(a, b) AS row(a double, b double)) AS pair
+SELECT a, b, a / b > 0.5 AS y, code, CAST(IF(code = 0, 'a', 'ab') AS varchar(2)) AS tag, ARRAY[a] AS list, CAST(ROW(a, b) AS row(a double, b double)) AS pair
 FROM (SELECT CAST(n % 97 + 1 AS double) AS a, CAST(n * 7 % 89 + 1 AS double) AS b, n % 3 AS code FROM TABLE(sequence(1, 5000)) t(n));
 > changed: 5000
 CREATE MODEL typed WITH (label = 'y', hidden = ARRAY[], learning_rate = 0.1)

@@ -12,7 +12,7 @@ AS SELECT * FROM legs;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
 > pace | double | feature | number, less 3.882 and divided by 0.8516 | 1 | 0.0 | NULL | NULL
 > noise | double | feature | number, less -0.00003864 and divided by 0.7071 | 1 | 0.0 | NULL | NULL
-> stops | array(varchar) | feature | bag of 4 terms, and (other) | 5 | 0.0 | 0.0 | NULL
+> stops | array(varchar) | feature | bag of 4 terms, and (other) | 6 | 0.0 | 0.0 | NULL
 > fast | boolean | label | one of 2 classes | 0 | 0.0 | NULL | NULL
 
 CREATE VIEW by_hand AS

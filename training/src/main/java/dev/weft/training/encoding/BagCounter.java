@@ -10,6 +10,7 @@ import java.util.Map;
  * thread-safe.
  */
 public final class BagCounter {
+    private final Feature.Bag bag;
     private final Map<String, Integer> known;
     private final List<Double> others = new ArrayList<>();
 
@@ -21,6 +22,7 @@ public final class BagCounter {
     private int size;
 
     public BagCounter(Feature.Bag bag) {
+        this.bag = bag;
         known = FeatureEncoder.positionsOf(bag.terms());
         weights = new float[bag.width()];
         positions = new int[bag.width()];
@@ -39,7 +41,7 @@ public final class BagCounter {
             cells.terms(row, this::add);
         }
         Arrays.sort(positions, 0, size);
-        if (!others.isEmpty()) {
+        if (!others.isEmpty() && !bag.ignoresOthers()) {
             // A map's entries come in any order, and the sum must not show it.
             others.sort(null);
             double total = 0;
@@ -49,7 +51,25 @@ public final class BagCounter {
             positions[size++] = known.size();
             weights[known.size()] = (float) total;
         }
+        if (!bag.weights().isEmpty()) {
+            scale();
+        }
         return size;
+    }
+
+    private void scale() {
+        boolean empty = true;
+        for (int entry = 0; entry < size; entry++) {
+            int position = positions[entry];
+            if (weights[position] != 0) {
+                empty = false;
+                weights[position] = bag.weights().get(position).apply(weights[position]);
+            }
+        }
+        if (empty && bag.flagsEmpty()) {
+            positions[size++] = bag.width() - 1;
+            weights[bag.width() - 1] = 1;
+        }
     }
 
     public int position(int entry) {

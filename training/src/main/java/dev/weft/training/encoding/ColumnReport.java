@@ -18,4 +18,10 @@ public record ColumnReport(
         int inputs,
         double nullShare,
         Optional<Double> otherShare,
-        Optional<String> warning) {}
+        Optional<String> warning) {
+    /** This report with one more warning. */
+    public ColumnReport warningOf(String more) {
+        String all = warning.map(first -> first + ". " + more).orElse(more);
+        return new ColumnReport(column, role, encoding, inputs, nullShare, otherShare, Optional.of(all));
+    }
+}

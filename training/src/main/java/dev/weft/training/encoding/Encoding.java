@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 70 bytes
+ * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 120 bytes
  * for each input, so it belongs in a file rather than in the catalog.
  *
  * @param rows how many rows it was fitted to
@@ -34,8 +34,14 @@ public record Encoding(
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
         boolean exactHashes) {
-    /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
+    /** The category that stands for rare and unseen values in {@link #inputs}. */
     public static final String OTHER = "(other)";
+
+    /** Stands in {@link #inputs} for the rows in which a column is NULL. */
+    public static final String NULL = "(null)";
+
+    /** Stands in {@link #inputs} for the rows in which a bag has no term that counts. */
+    public static final String NO_TERMS = "(no terms)";
 
     /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
     public static final String NO_KEY = "(no key)";
@@ -68,6 +74,21 @@ public record Encoding(
                 split,
                 exampleBytes,
                 reports,
+                sampleWeight,
+                exactHashes);
+    }
+
+    public Encoding withReports(List<ColumnReport> others) {
+        return new Encoding(
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                others,
                 sampleWeight,
                 exactHashes);
     }
@@ -114,8 +135,9 @@ public record Encoding(
     public long vectorBytes() {
         return Float.BYTES
                 * features.stream()
-                        .filter(Feature.Vector.class::isInstance)
-                        .mapToLong(Feature::width)
+                        .mapToLong(feature -> feature instanceof Feature.Vector vector
+                                ? vector.elements().size()
+                                : 0)
                         .sum();
     }
 
@@ -189,29 +211,48 @@ public record Encoding(
         List<Input> inputs = new ArrayList<>();
         for (Feature feature : features) {
             switch (feature) {
-                case Feature.Numeric(var column, var scaling) -> addScaled(inputs, column, Optional.empty(), scaling);
-                case Feature.Moment(var column, var scaling, var cycles, boolean cyclesOnly) -> {
-                    if (!cyclesOnly) {
-                        addScaled(inputs, column, Optional.empty(), scaling);
-                    }
-                    for (CalendarCycle cycle : cycles) {
-                        String name = cycle.name().toLowerCase(Locale.ROOT);
-                        addPlain(inputs, column, List.of("sin(" + name + ")", "cos(" + name + ")"));
-                    }
+                case Feature.Numeric(var column, var scaling, boolean flagsNull) -> {
+                    addScaled(inputs, column, Optional.empty(), scaling);
+                    addPlain(inputs, column, flagsNull ? List.of(NULL) : List.of());
                 }
-                case Feature.Vector(var column, var elements) -> {
+                case Feature.Moment moment -> {
+                    if (!moment.cyclesOnly()) {
+                        addScaled(inputs, moment.column(), Optional.empty(), moment.scaling());
+                    }
+                    for (CalendarCycle cycle : moment.cycles()) {
+                        String name = cycle.name().toLowerCase(Locale.ROOT);
+                        addPlain(inputs, moment.column(), List.of("sin(" + name + ")", "cos(" + name + ")"));
+                    }
+                    addPlain(inputs, moment.column(), moment.flagsNull() ? List.of(NULL) : List.of());
+                }
+                case Feature.Vector(var column, var elements, var flagged) -> {
                     for (int element = 0; element < elements.size(); element++) {
                         addScaled(inputs, column, Optional.of(Integer.toString(element + 1)), elements.get(element));
                     }
+                    addPlain(
+                            inputs,
+                            column,
+                            flagged.stream()
+                                    .map(element -> (element + 1) + " " + NULL)
+                                    .toList());
                 }
-                case Feature.Category(var column, var values) -> {
-                    addPlain(inputs, column, values);
-                    addPlain(inputs, column, List.of(OTHER));
+                case Feature.Category category -> {
+                    addPlain(inputs, category.column(), category.values());
+                    addPlain(inputs, category.column(), category.flagsNull() ? List.of(OTHER, NULL) : List.of(OTHER));
                 }
                 case Feature.Embedded embedded -> addPlain(inputs, embedded.column(), List.of(NO_KEY));
-                case Feature.Bag(var column, var terms) -> {
-                    addPlain(inputs, column, terms);
-                    addPlain(inputs, column, List.of(OTHER));
+                case Feature.Bag bag -> {
+                    for (int term = 0; term <= bag.terms().size(); term++) {
+                        addScaled(
+                                inputs,
+                                bag.column(),
+                                Optional.of(
+                                        term < bag.terms().size() ? bag.terms().get(term) : OTHER),
+                                bag.weights().isEmpty()
+                                        ? Scaling.NONE
+                                        : bag.weights().get(term));
+                    }
+                    addPlain(inputs, bag.column(), bag.flagsEmpty() ? List.of(NO_TERMS) : List.of());
                 }
             }
         }

@@ -8,6 +8,7 @@ import java.util.Optional;
  *
  * @param classWeights by the text of a class; classes that are left out weigh 1
  * @param embedsWideText whether text of many values is embedded even if the options do not name it
+ * @param maskRate see {@link Feature#maskRate}
  */
 public record EncodingOptions(
         Optional<String> label,
@@ -19,4 +20,5 @@ public record EncodingOptions(
         Map<String, Double> classWeights,
         InputOptions inputs,
         boolean embedsWideText,
-        Optional<String> sampleWeight) {}
+        Optional<String> sampleWeight,
+        double maskRate) {}

@@ -1,11 +1,22 @@
 package dev.weft.training.encoding;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
-/** How one column becomes one or more inputs of the network. */
+/**
+ * How one column becomes one or more inputs of the network. A field that a stored feature lacks reads as having no effect.
+ *
+ * <p>The weights of an input that training never feeds stay random. So such an input is left out or held constant, or else it is
+ * fed by <em>masking</em>: training hides the column's value in a small share of its examples, which is the {@code maskRate}.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 @JsonSubTypes({
     @Type(Feature.Numeric.class),
@@ -21,6 +32,11 @@ public sealed interface Feature {
     String column();
 
     int width();
+
+    /** The share of the training examples in which the column's value is hidden. */
+    default double maskRate() {
+        return 0;
+    }
 
     /**
      * About how many bytes a spool takes for it.
@@ -38,29 +54,80 @@ public sealed interface Feature {
     }
 
     /**
-     * A number x becomes {@code (x - mean) / scale}, and a missing one becomes {@code (fill - mean) / scale}.
+     * A number x is brought within the bounds, and then becomes {@code (x - mean) / scale}. A missing one becomes
+     * {@code (fill - mean) / scale}. Equal bounds make a constant input.
      *
      * @param fill the mean of the data, even when the model does not standardise
      */
-    record Scaling(double mean, double scale, double fill) {
+    record Scaling(double mean, double scale, double fill, double low, double high) {
+        public static final Scaling NONE = unbounded(0, 1, 0);
+
+        public static Scaling unbounded(double mean, double scale, double fill) {
+            return new Scaling(mean, scale, fill, -Double.MAX_VALUE, Double.MAX_VALUE);
+        }
+
+        /** Makes every number 0, and knows only this one. */
+        public static Scaling constant(double value) {
+            return new Scaling(value, 1, value, value, value);
+        }
+
+        @JsonCreator
+        static Scaling stored(
+                @JsonProperty("mean") double mean,
+                @JsonProperty("scale") double scale,
+                @JsonProperty("fill") double fill,
+                @JsonProperty("low") Optional<Double> low,
+                @JsonProperty("high") Optional<Double> high) {
+            return new Scaling(mean, scale, fill, low.orElse(-Double.MAX_VALUE), high.orElse(Double.MAX_VALUE));
+        }
+
         public float apply(double value) {
-            return (float) (((Double.isFinite(value) ? value : fill) - mean) / scale);
+            return (float) precisely(value);
+        }
+
+        double precisely(double value) {
+            double bounded = covers(value) ? value : !Double.isFinite(value) ? fill : value < low ? low : high;
+            return (bounded - mean) / scale;
+        }
+
+        /** Whether a value is a number within the bounds. */
+        public boolean covers(double value) {
+            return value >= low && value <= high;
+        }
+
+        public boolean isConstant() {
+            return low == high;
         }
     }
 
-    record Numeric(String column, Scaling scaling) implements Feature {
+    /** @param flagsNull whether a second input is 1 where the number is missing */
+    record Numeric(String column, Scaling scaling, boolean flagsNull) implements Feature {
         @Override
         public int width() {
-            return 1;
+            return flagsNull ? 2 : 1;
         }
     }
 
     /**
-     * A date or a time: its place on the time line, then a sine and a cosine for each cycle that it has.
+     * A date or a time: its place on the time line, then a sine and a cosine for each cycle that it has. A masked one is NULL.
      *
      * @param cyclesOnly whether its place on the time line is left out, because later dates would lie beyond all that were learned
+     * @param waves for each sine and cosine, which keep to the part of their cycle that the source had
+     * @param flagsNull whether a last input is 1 where the moment is missing
      */
-    record Moment(String column, Scaling scaling, List<CalendarCycle> cycles, boolean cyclesOnly) implements Feature {
+    record Moment(
+            String column,
+            Scaling scaling,
+            List<CalendarCycle> cycles,
+            boolean cyclesOnly,
+            List<Scaling> waves,
+            boolean flagsNull,
+            double maskRate)
+            implements Feature {
+        public Moment {
+            waves = Objects.requireNonNullElse(waves, Collections.nCopies(2 * cycles.size(), Scaling.NONE));
+        }
+
         /** The position of the first sine. */
         public int cyclesStart() {
             return cyclesOnly ? 0 : 1;
@@ -68,7 +135,7 @@ public sealed interface Feature {
 
         @Override
         public int width() {
-            return cyclesStart() + 2 * cycles.size();
+            return cyclesStart() + 2 * cycles.size() + (flagsNull ? 1 : 0);
         }
 
         /** Writes the inputs for a number of days since 1970, or for NaN if the moment is missing. */
@@ -80,48 +147,109 @@ public sealed interface Feature {
             for (int cycle = 0; cycle < cycles.size(); cycle++) {
                 double angle = cycles.get(cycle).angle(days);
                 // Math's sine may differ in the last bit between processors.
-                into[first + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.sin(angle);
-                into[first + 2 * cycle + 1] = Double.isNaN(days) ? 0 : (float) StrictMath.cos(angle);
+                into[first + 2 * cycle] = waves.get(2 * cycle).apply(StrictMath.sin(angle));
+                into[first + 2 * cycle + 1] = waves.get(2 * cycle + 1).apply(StrictMath.cos(angle));
+            }
+            if (flagsNull) {
+                into[first + 2 * cycles.size()] = Double.isNaN(days) ? 1 : 0;
             }
         }
     }
 
-    record Vector(String column, List<Scaling> elements) implements Feature {
+    /** @param flagged the elements, from 0, that have a further input, which is 1 where they are missing. Those inputs come last */
+    record Vector(String column, List<Scaling> elements, List<Integer> flagged) implements Feature {
+        public Vector {
+            flagged = Objects.requireNonNullElse(flagged, List.of());
+        }
+
         @Override
         public int width() {
-            return elements.size();
+            return elements.size() + flagged.size();
         }
     }
 
-    /** One input for each known value, and a last one for rare, unseen and NULL values. */
-    record Category(String column, List<String> values) implements Feature {
+    /**
+     * One input for each known value, and then one for the other values: those that are rare, unseen or masked.
+     *
+     * @param flagsNull whether NULL has a last input of its own. Otherwise it is one of the other values
+     * @param constant whether the other values count as the first, because the source had no second
+     */
+    record Category(String column, List<String> values, boolean flagsNull, boolean constant, double maskRate)
+            implements Feature {
         @Override
         public int width() {
-            return values.size() + 1;
+            return values.size() + (flagsNull ? 2 : 1);
+        }
+
+        public int positionOfOthers() {
+            return constant ? 0 : values.size();
+        }
+
+        public int positionOfNull() {
+            return flagsNull ? values.size() + 1 : positionOfOthers();
+        }
+
+        /** The texts that are not among the others. ONNX has no NULL, so two texts stand for it, unless they are known values. */
+        public Map<String, Integer> positions() {
+            Map<String, Integer> positions = FeatureEncoder.positionsOf(values);
+            if (flagsNull) {
+                positions.putIfAbsent("", positionOfNull());
+                positions.putIfAbsent(Encoding.NULL, positionOfNull());
+            }
+            return positions;
         }
     }
 
-    /** The total weight of each known term, and last that of all other terms. */
-    record Bag(String column, List<String> terms) implements Feature {
+    /**
+     * The total weight of each known term, and then that of all other terms. A masked bag is empty.
+     *
+     * @param weights the scaling of each of those totals where it is not 0, or none if they are fed as they are
+     * @param flagsEmpty whether a last input is 1 where the bag has no term that counts
+     */
+    record Bag(String column, List<String> terms, List<Scaling> weights, boolean flagsEmpty, double maskRate)
+            implements Feature {
+        public Bag {
+            weights = Objects.requireNonNullElse(weights, List.of());
+        }
+
         @Override
         public int width() {
-            return terms.size() + 1;
+            return terms.size() + (flagsEmpty ? 2 : 1);
+        }
+
+        /** Whether the terms without an input of their own count for nothing, because the source had none. */
+        public boolean ignoresOthers() {
+            return !weights.isEmpty() && weights.getLast().isConstant();
         }
     }
 
     /**
      * A key or a bag of keys, which is a sparse input of its own. Among the dense inputs it has only one, which is 1 for a
-     * row that has no key.
+     * row that has no key. A masked row has the vector of a key that was never met.
      *
      * @param input counts the sparse inputs from 0
      * @param distinct about how many keys the source had when it was fitted
      * @param perRow about how many a row had
+     * @param weights for a bag; empty if its weights are fed as they are
+     * @param nullRate the part of the {@code maskRate} in which a row counts as having no key
      */
-    record Embedded(String column, int input, KeyType keyType, boolean bag, long distinct, int perRow)
+    record Embedded(
+            String column,
+            int input,
+            KeyType keyType,
+            boolean bag,
+            long distinct,
+            int perRow,
+            Optional<KeyWeights> weights,
+            double maskRate,
+            double nullRate)
             implements Feature {
         @Override
         public int width() {
             return 1;
         }
     }
+
+    /** Each weight of an embedded bag is scaled. If together they are then larger than {@code totalMax}, all shrink to that. */
+    record KeyWeights(Scaling each, double totalMax) {}
 }

@@ -42,11 +42,12 @@ public final class FeatureEncoder {
         this.columns = columns;
     }
 
-    /** Throws unless every feature has a column of its kind. */
+    /** Throws unless every feature has a column whose values mean what they meant when it was fitted. */
     public static void check(Encoding encoding, List<SourceColumn> columns) {
         for (Feature feature : encoding.features()) {
             checkKind(feature, columns.get(SourceColumn.positionOf(feature.column(), columns)));
         }
+        FittedTypes.check(encoding, columns);
     }
 
     /** Encodes one row. The returned array is overwritten by the next call. */
@@ -98,7 +99,13 @@ public final class FeatureEncoder {
     public static Writer writer(Feature feature) {
         return switch (feature) {
             case Feature.Numeric numeric ->
-                (cells, row, into, offset) -> into[offset] = numeric.scaling().apply(cells.numberOrNaN(row));
+                (cells, row, into, offset) -> {
+                    double value = cells.numberOrNaN(row);
+                    into[offset] = numeric.scaling().apply(value);
+                    if (numeric.flagsNull() && !Double.isFinite(value)) {
+                        into[offset + 1] = 1;
+                    }
+                };
             case Feature.Moment moment ->
                 (cells, row, into, offset) -> moment.expand(cells.numberOrNaN(row), into, offset);
             case Feature.Vector vector -> vectorWriter(vector);
@@ -115,14 +122,16 @@ public final class FeatureEncoder {
     }
 
     public static CategoryLookup lookup(Feature.Category category) {
-        Map<String, Integer> positions = positionsOf(category.values());
-        Integer other = positions.size();
-        return (cells, row) -> cells.isNull(row) ? other : positions.getOrDefault(cells.text(row), other);
+        Map<String, Integer> positions = category.positions();
+        Integer other = category.positionOfOthers();
+        Integer ofNull = category.positionOfNull();
+        return (cells, row) -> cells.isNull(row) ? ofNull : positions.getOrDefault(cells.text(row), other);
     }
 
     private static Writer vectorWriter(Feature.Vector vector) {
         Scaling[] scalings = vector.elements().toArray(Scaling[]::new);
         double[] values = new double[scalings.length];
+        int[] flagged = vector.flagged().stream().mapToInt(Integer::intValue).toArray();
         return (cells, row, into, offset) -> {
             if (cells.isNull(row)) {
                 Arrays.fill(values, Double.NaN);
@@ -134,6 +143,9 @@ public final class FeatureEncoder {
             }
             for (int element = 0; element < values.length; element++) {
                 into[offset + element] = scalings[element].apply(values[element]);
+            }
+            for (int flag = 0; flag < flagged.length; flag++) {
+                into[offset + values.length + flag] = Double.isFinite(values[flagged[flag]]) ? 0 : 1;
             }
         };
     }
@@ -147,7 +159,7 @@ public final class FeatureEncoder {
         };
     }
 
-    static Map<String, Integer> positionsOf(List<String> values) {
+    public static Map<String, Integer> positionsOf(List<String> values) {
         Map<String, Integer> positions = HashMap.newHashMap(values.size());
         values.forEach(value -> positions.put(value, positions.size()));
         return positions;

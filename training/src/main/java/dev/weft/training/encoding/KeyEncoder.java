@@ -5,6 +5,7 @@ import dev.weft.tensor.sparse.SparseRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Turns an embedded column's values into rows of a sparse input. For one thread.
@@ -22,12 +23,14 @@ public final class KeyEncoder {
     private record Term(long key, double weight) {}
 
     private final boolean bag;
+    private final Optional<Feature.KeyWeights> scaling;
     private final List<Term> terms = new ArrayList<>();
     private long[] keys = new long[1];
     private float[] weights = {1};
 
     public KeyEncoder(Feature.Embedded feature) {
         bag = feature.bag();
+        scaling = feature.weights();
     }
 
     public static long keyOf(long id) {
@@ -69,6 +72,7 @@ public final class KeyEncoder {
         cells.termIds(row, (id, weight) -> terms.add(new Term(keyOf(id), weight)));
         // A map's entries come in any order, so they are sorted before the weights of equal keys are added up.
         terms.sort(Comparator.comparingLong(Term::key).thenComparingDouble(Term::weight));
+        scaling.ifPresent(this::scale);
         if (keys.length < terms.size()) {
             keys = new long[terms.size()];
             weights = new float[terms.size()];
@@ -86,6 +90,15 @@ public final class KeyEncoder {
             }
         }
         return count;
+    }
+
+    private void scale(Feature.KeyWeights scaled) {
+        double total = 0;
+        for (Term term : terms) {
+            total += Math.abs(scaled.each().precisely(term.weight()));
+        }
+        double shrinking = total > scaled.totalMax() ? scaled.totalMax() / total : 1;
+        terms.replaceAll(term -> new Term(term.key(), scaled.each().precisely(term.weight()) * shrinking));
     }
 
     public long key(int entry) {

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** Reads a row's label as the position of its class, or as a regression's quantity. */
 public final class LabelEncoder {
-    /** The label of a row whose class the model was not created with. */
+    /** The label of a row whose class the model was not created with, or whose quantity is wild. */
     public static final float UNKNOWN_CLASS = Float.NEGATIVE_INFINITY;
 
     private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
@@ -54,7 +54,10 @@ public final class LabelEncoder {
     /** What the network is to learn. Only a finite result can be trained on. */
     public double encode(RowPage rowPage, int row) {
         double label = actual(rowPage, row);
-        return scaling.isPresent() && !Double.isNaN(label) ? scaling.get().apply(label) : label;
+        if (scaling.isEmpty() || Double.isNaN(label)) {
+            return label;
+        }
+        return scaling.get().covers(label) ? scaling.get().apply(label) : UNKNOWN_CLASS;
     }
 
     /** What a prediction is compared with, or NaN if the label is missing. */

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Makes the {@link RowCounts} of pages of rows. It is not thread-safe.
  *
- * <p>A value is unknown if it is NULL or no finite number, a category that has no input of its own, or a bag of only
+ * <p>A value is unknown if it is NULL, a number beyond its bounds, a category that has no input of its own, or a bag of only
  * such terms. Vectors are not looked at, since a scan does not read most of them.
  */
 public final class RowCounter {
@@ -62,7 +62,7 @@ public final class RowCounter {
 
     private void addLabels(LabelEncoder encoder, RowPage page) {
         for (int row = 0; row < page.size(); row++) {
-            double label = encoder.actual(page, row);
+            double label = encoder.encode(page, row);
             unlabelled += Double.isNaN(label) ? 1 : 0;
             unknownLabels += label == LabelEncoder.UNKNOWN_CLASS ? 1 : 0;
         }
@@ -70,7 +70,8 @@ public final class RowCounter {
 
     private static Unknowns unknownsOf(Feature feature) {
         return switch (feature) {
-            case Feature.Numeric _, Feature.Moment _ -> RowCounter::missingNumbers;
+            case Feature.Numeric numeric -> numbersBeyond(numeric.scaling());
+            case Feature.Moment moment -> numbersBeyond(moment.cyclesOnly() ? Feature.Scaling.NONE : moment.scaling());
             case Feature.Category category -> unknownCategories(new HashSet<>(category.values()));
             case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
             case Feature.Embedded _ -> (cells, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
@@ -78,14 +79,16 @@ public final class RowCounter {
         };
     }
 
-    private static long missingNumbers(Cells cells, int[] rows) {
-        double[] numbers = new double[rows.length];
-        cells.numbers(numbers);
-        long missing = 0;
-        for (double number : numbers) {
-            missing += Double.isFinite(number) ? 0 : 1;
-        }
-        return missing;
+    private static Unknowns numbersBeyond(Feature.Scaling scaling) {
+        return (cells, rows) -> {
+            double[] numbers = new double[rows.length];
+            cells.numbers(numbers);
+            long beyond = 0;
+            for (double number : numbers) {
+                beyond += scaling.covers(number) ? 0 : 1;
+            }
+            return beyond;
+        };
     }
 
     private static Unknowns unknownCategories(Set<String> known) {

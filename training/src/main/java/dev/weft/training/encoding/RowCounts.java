@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param rows all of them, whether they can be used or not
  * @param unlabelled those whose label is NULL
- * @param unknownLabels those of a class that the model lacks
+ * @param unknownLabels those of a class that the model lacks, or of a wild quantity
  * @param unknownValues by feature, the rows in which it tells the model nothing. Features without such rows are left out
  */
 public record RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {

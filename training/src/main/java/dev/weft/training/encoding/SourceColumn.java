@@ -17,6 +17,10 @@ public record SourceColumn(String name, String type, Kind kind) {
         UNSUPPORTED
     }
 
+    public boolean isMap() {
+        return type.startsWith("map(");
+    }
+
     public static int positionOf(String name, List<SourceColumn> columns) {
         int[] found = IntStream.range(0, columns.size())
                 .filter(position -> columns.get(position).name().equalsIgnoreCase(name))

@@ -11,7 +11,8 @@ import java.util.SortedMap;
 
 /** Reads and prints the {@link InputOptions}. */
 final class InputOptionValues {
-    static final List<String> NAMES = List.of("embed", "embedding_size", "inputs", "max_categories", "max_terms");
+    static final List<String> NAMES =
+            List.of("embed", "embedding_size", "inputs", "max_categories", "max_terms", "mask_rate");
 
     private static final int EMBEDDING_SIZE_DEFAULT = 16;
     private static final int EMBEDDING_SIZE_MAX = 4096;
@@ -51,7 +52,8 @@ final class InputOptionValues {
                 // one. Set it when only the commonest values matter. See journal/embeddings.md for that problem, and
                 // docs/embeddings.md for the option.
                 values.count("max_categories", VALUES_MAX),
-                values.count("max_terms", VALUES_MAX));
+                values.count("max_terms", VALUES_MAX),
+                values.number("mask_rate", rate -> rate >= 0 && rate < 0.5, "at least 0 and below 0.5"));
     }
 
     /** Adds the options that are set. */
@@ -65,5 +67,6 @@ final class InputOptionValues {
         }
         options.maxCategories().ifPresent(most -> values.put("max_categories", (long) most));
         options.maxTerms().ifPresent(most -> values.put("max_terms", (long) most));
+        options.maskRate().ifPresent(rate -> values.put("mask_rate", rate));
     }
 }

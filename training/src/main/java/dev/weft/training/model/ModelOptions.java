@@ -271,7 +271,7 @@ public record ModelOptions(
                 standardize,
                 standardizeLabel,
                 boundedDates,
-                inputs.withoutEmbeddingSize(),
+                (minimizes || maskRate() == 0 ? inputs : inputs.masking(maskRate())).withoutEmbeddingSize(),
                 validation,
                 keepVersions,
                 publishing,
@@ -303,7 +303,13 @@ public record ModelOptions(
                 classWeights,
                 inputs,
                 network.isPresent() && inputs.maxCategories().isEmpty(),
-                sampleWeight);
+                sampleWeight,
+                maskRate());
+    }
+
+    /** A program without MINIMIZE may count or solve exactly, so by default it gets every value as it is. */
+    private double maskRate() {
+        return inputs.maskRate().orElse(optimization.isPresent() ? InputOptions.MASK_RATE_DEFAULT : 0);
     }
 
     /** The recursive program that the standard network stands for. */

@@ -29,7 +29,7 @@ record TrialRows(List<Feature> columns) implements ForwardPass.Examples {
             switch (feature) {
                 case Feature.Numeric numeric -> inputs[offset] = number(numeric.scaling(), random);
                 case Feature.Vector vector -> {
-                    for (int element = 0; element < vector.width(); element++) {
+                    for (int element = 0; element < vector.elements().size(); element++) {
                         inputs[offset + element] =
                                 number(vector.elements().get(element), RowHashes.combine(random, element));
                     }

@@ -24,6 +24,8 @@ public final class StandardNetwork {
     public static final String EMBEDDINGS = "embeddings";
     public static final String LEARNING_RATE = "learning_rate";
 
+    private static final double FIRST_BIAS_SCALE = 0.1;
+
     private static final String GAINS = "norm_gains";
     private static final String SHIFTS = "norm_biases";
 
@@ -148,7 +150,16 @@ public final class StandardNetwork {
                     SELECT r, c, m FROM TABLE(random_blocks(
                         %s, %s,
                         stream => l, scale => sqrt(%s))))""", inputs, outputs, variance(inputs, outputs));
-        define("biases[0][l:1...$L] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))", outputs);
+        boolean drawsBiases = options.embedding().inputs() > 0 && layers > 1;
+        if (drawsBiases) {
+            // Vectors start at zero. With keys alone and no bias, every ReLU would sit at 0, where it has no slope.
+            define(
+                    "biases[0][1] AS (\n    SELECT r, c, m FROM TABLE(random_blocks(1, %s, stream => %d, scale => %s)))",
+                    hidden.getFirst(), layers + 1, FIRST_BIAS_SCALE);
+        }
+        define(
+                "biases[0][l:%d...$L] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))",
+                drawsBiases ? 2 : 1, outputs);
         if (design.normalization() != NetworkDesign.Normalization.NONE && layers > 1) {
             normalizationState(GAINS, 1);
             if (design.normalization() == NetworkDesign.Normalization.LAYER) {

@@ -171,6 +171,43 @@ final class ExchangeTest {
     }
 
     @Test
+    void onnxBoundsWildValuesAndKnowsEmptyBagsAsPredictDoes() throws OrtException {
+        String wild = """
+                SELECT id, weight * 1e9 AS weight, colour, fragile, day, CAST(NULL AS timestamp) AS moment, ARRAY[1e20, NULL, -8] AS signal,
+                    ARRAY['new', if(id % 2 = 0, 'a', 'newer'), 'new'] AS tags, MAP(ARRAY['x', 'y1'], ARRAY[id % 2 * 1e30, id % 3 * -7e3]) AS prices
+                FROM things""";
+        Map<String, Object> inputs = rawColumns();
+        inputs.put("weight", doubles(column("weight * 1e9")));
+        inputs.put("moment", doubles(column("NULL")));
+        inputs.put(
+                "signal",
+                lists("ARRAY[1e20, NULL, -8]").map(ExchangeTest::doubles).toArray(double[][]::new));
+        inputs.put("tags", texts("ARRAY['new', if(id % 2 = 0, 'a', 'newer'), 'new']"));
+        inputs.put("prices", texts("ARRAY['x', 'y1']"));
+        inputs.put("prices.weights", floats("ARRAY[id % 2 * 1e30, id % 3 * -7e3]"));
+        assertSameClasses(
+                OnnxFile.run(export("exported", "wild.onnx"), inputs),
+                sql.rows("SELECT prediction, probabilities FROM TABLE(predict('exported', TABLE(%s))) ORDER BY id"
+                        .formatted(wild)));
+    }
+
+    @Test
+    void onnxKeepsTheDigitsOfALabelWithALargeMeanAndKnowsPaddedText() throws OrtException {
+        String mode = "CAST(if(fragile, 'air', 'größe') AS char(7))";
+        String rows = "SELECT id, %s AS mode, 1.7e9 + amount AS arrival FROM things".formatted(mode);
+        sql.execute(
+                "CREATE OR REPLACE MODEL seconds WITH (label = 'arrival', id = 'id', task = 'regression') AS " + rows);
+        sql.execute("TRAIN MODEL seconds FOR 20 ITERATIONS");
+        Map<String, Object> inputs = Map.of("mode", column(mode).toArray(String[]::new));
+        assertThat((double[])
+                        OnnxFile.run(export("seconds", "seconds.onnx"), inputs).get("prediction"))
+                .containsExactly(
+                        doubles(sql.column("SELECT prediction FROM TABLE(predict('seconds', TABLE(%s))) ORDER BY id"
+                                .formatted(rows))),
+                        within(2e-5));
+    }
+
+    @Test
     void aColumnCannotShareItsNameWithAnOutput() {
         sql.execute("CREATE MODEL stacked WITH (label = 'kind') AS SELECT weight AS prediction, kind FROM things");
         sql.execute("TRAIN MODEL stacked FOR 1 ITERATIONS");
@@ -282,7 +319,7 @@ final class ExchangeTest {
     @Test
     void anImportedModelPredictsAlikeThoughItsOwnRowsDifferAndTrainsOn() {
         String file = export("exported", "start.safetensors").toString();
-        sql.execute(MIXED.formatted("imported", FEATURES, "id > 500"));
+        sql.execute(MIXED.formatted("imported", FEATURES, "id BETWEEN 501 AND 900"));
         cluster.weft("import", "imported", file).orThrow();
 
         assertThat(predict("imported", "")).isEqualTo(predict("exported", ""));

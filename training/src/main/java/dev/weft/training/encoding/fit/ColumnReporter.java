@@ -9,6 +9,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Says how each column of a source is encoded, and warns of whatever is likely to give a bad model.
@@ -28,6 +30,9 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
     private static final double OTHER_SHARE_MAX = 0.1;
     private static final double CLASS_SHARE_MIN = 0.01;
     private static final int ROWS_PER_CLASS_MIN = 10;
+    private static final int NUMBERS_MIN = 10;
+    private static final int KEYS_MIN = 100;
+    private static final double UNIQUE_SHARE_MAX = 0.8;
     private static final Pattern NAME_OF_A_KEY = Pattern.compile("(?i)(.*_)?(id|code|zip)|.*key");
     private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
 
@@ -63,9 +68,17 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
             warnings.add("It is always NULL, so nothing can be learned from it");
         } else if (isConstant(position, feature)) {
             warnings.add("It has only one value, so nothing can be learned from it");
+        } else if (isHeldConstant(position, feature)) {
+            warnings.add("It hardly varies, so nothing can be learned from it");
         } else if (nullShare(position) > NULL_SHARE_MAX) {
             warnings.add("Most rows are NULL");
         }
+        if (feature instanceof Feature.Numeric(var _, var scaling, var _) && !scaling.isConstant()) {
+            wildValue(position, scaling)
+                    .ifPresent(wild -> warnings.add("Values such as %s lie far from all others, and count as %s"
+                            .formatted(rounded(wild), rounded(Math.clamp(wild, scaling.low(), scaling.high())))));
+        }
+        textWarning(position, feature).ifPresent(warnings::add);
         if (otherShare.orElse(0.0) > OTHER_SHARE_MAX) {
             warnings.add(
                     "%.0f%% of its values are too rare to be told apart, and count as (other); embed would learn them all"
@@ -94,27 +107,69 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                 warning);
     }
 
+    /** The number that lies furthest beyond the bounds, if any does. */
+    private Optional<Double> wildValue(int position, Feature.Scaling scaling) {
+        return profile.summary(position).numbers().stream()
+                .filter(numbers -> numbers.count() > 0)
+                .flatMap(numbers -> Stream.of(
+                        0.0 - numbers.lowest().value(0), numbers.highest().value(0)))
+                .filter(value -> !scaling.covers(value))
+                .max(Comparator.comparingDouble(value -> Math.abs(value - scaling.mean())));
+    }
+
+    private Optional<String> textWarning(int position, Feature feature) {
+        SourceProfile.Summary summary = profile.summary(position);
+        List<String> words = summary.numerals().wordsAmongNumbers();
+        long keys = summary.keys().estimate();
+        if (!words.isEmpty() && keys - words.size() >= NUMBERS_MIN) {
+            return Optional.of(
+                    "It is numbers but for %s, and so is read as text; load it with --null, or select try_cast(%s AS double)"
+                            .formatted(
+                                    words.stream().map("'%s'"::formatted).collect(Collectors.joining(", ")),
+                                    feature.column()));
+        }
+        if (feature instanceof Feature.Embedded
+                && keys >= KEYS_MIN
+                && keys > UNIQUE_SHARE_MAX * summary.keys().total()) {
+            return Optional.of(
+                    "Nearly every key occurs only once, so the model can only memorise them; leave it out, or make it the id");
+        }
+        return Optional.empty();
+    }
+
     private static String describe(Feature feature) {
         return switch (feature) {
-            case Feature.Numeric numeric -> describe("number", numeric.scaling());
+            case Feature.Numeric numeric -> describe("number", numeric.scaling()) + flag(numeric.flagsNull());
             case Feature.Moment moment ->
                 (moment.cyclesOnly() ? "" : "time line, and ") + "waves of the "
                         + moment.cycles().stream()
                                 .map(cycle -> cycle.name().toLowerCase(Locale.ROOT))
-                                .collect(Collectors.joining(", "));
+                                .collect(Collectors.joining(", "))
+                        + flag(moment.flagsNull());
             case Feature.Embedded embedded ->
                 "%s, of about %d keys"
                         .formatted(
                                 embedded.bag() ? "a learned vector for each term" : "a learned vector",
                                 embedded.distinct());
-            case Feature.Vector vector -> "vector of %d numbers".formatted(vector.width());
-            case Feature.Category category -> "one of %d categories, with (other)".formatted(category.width());
+            case Feature.Vector vector ->
+                "vector of %d numbers".formatted(vector.elements().size())
+                        + flag(!vector.flagged().isEmpty());
+            case Feature.Category category ->
+                "one of %d categories, with (other)".formatted(category.values().size() + 1)
+                        + flag(category.flagsNull());
             case Feature.Bag bag ->
                 "bag of %d terms, and (other)".formatted(bag.terms().size());
         };
     }
 
+    private static String flag(boolean flagsNull) {
+        return flagsNull ? "; NULL is flagged" : "";
+    }
+
     private static String describe(String what, Feature.Scaling scaling) {
+        if (scaling.isConstant()) {
+            return what + ", held at " + rounded(scaling.mean());
+        }
         return scaling.mean() == 0 && scaling.scale() == 1
                 ? what + ", as it is"
                 : "%s, less %s and divided by %s".formatted(what, rounded(scaling.mean()), rounded(scaling.scale()));
@@ -130,16 +185,22 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
         String encoding = switch (target) {
             case PredictionTarget.Classes classes -> "one of %d classes".formatted(classes.width());
             case PredictionTarget.Quantity quantity ->
-                describe("quantity", quantity.scaling().orElse(new Feature.Scaling(0, 1, 0)));
+                describe("quantity", quantity.scaling().orElse(Feature.Scaling.NONE));
         };
         return new ColumnReport(
                 column(position), "label", encoding, 0, skipped, Optional.empty(), labelWarning(position, target));
     }
 
     private Optional<String> labelWarning(int position, PredictionTarget target) {
-        if (!(target instanceof PredictionTarget.Classes classes)) {
-            return Optional.of("It has only one value").filter(_ -> hasNoVariance(position));
+        if (target instanceof PredictionTarget.Quantity quantity) {
+            return hasNoVariance(position)
+                    ? Optional.of("It has only one value")
+                    : quantity.scaling()
+                            .flatMap(scaling -> wildValue(position, scaling))
+                            .map(wild -> "Values such as %s lie far from all others, and training skips their rows"
+                                    .formatted(rounded(wild)));
         }
+        var classes = (PredictionTarget.Classes) target;
         long commonest = Collections.max(
                 profile.summary(position).values().counts().orElseThrow().values());
         if (classes.width() == 1) {
@@ -164,12 +225,33 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                             .filter(counts -> counts.size() == 1)
                             .isPresent();
         }
-        return !profile.summary(position).moments().isEmpty() && hasNoVariance(position);
+        return !profile.summary(position).numbers().isEmpty()
+                && hasNoVariance(position)
+                && !Rarity.isLearnable(profile.summary(position).coverage().nulls(), profile.rows());
+    }
+
+    private boolean isHeldConstant(int position, Feature feature) {
+        return switch (feature) {
+            case Feature.Numeric(var _, var scaling, boolean flagsNull) ->
+                !flagsNull
+                        && (scaling.isConstant()
+                                || profile.summary(position).numbers().stream()
+                                        .filter(numbers -> numbers.count() > 0)
+                                        .map(TameNumbers::ofFeature)
+                                        .anyMatch(new ScalingFitter(column(position))::variesOnlyByRounding));
+            case Feature.Category category ->
+                category.constant() && !category.values().isEmpty();
+            case Feature.Moment moment ->
+                !moment.flagsNull()
+                        && moment.cyclesOnly()
+                        && moment.waves().stream().allMatch(Feature.Scaling::isConstant);
+            default -> false;
+        };
     }
 
     private boolean hasNoVariance(int position) {
-        return profile.summary(position).moments().stream()
-                .allMatch(moments -> moments.count() == 0 || moments.variance(moments.count()) == 0);
+        return profile.summary(position).numbers().stream()
+                .allMatch(numbers -> numbers.highest().size() <= 1);
     }
 
     private Optional<Double> otherShare(int position, Feature feature) {

@@ -5,14 +5,10 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
-import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.InputOptions;
-import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.exact.Moments;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,14 +21,6 @@ import java.util.stream.Stream;
 
 /** Decides an encoding from the profile of a whole source. */
 public final class EncodingFitter {
-
-    /** A value that fewer than one row in this many has is rare. */
-    private static final int RARITY = 100_000;
-
-    /** Orders text as SQL does. */
-    private static final Comparator<String> TEXT_ORDER =
-            Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
-
     /** Finds the common values of the columns that have too many values for a profile to count. */
     public interface CommonValues {
         /** The most frequent values among the labelled rows, with their counts. Ties go to the smaller value. */
@@ -67,7 +55,7 @@ public final class EncodingFitter {
                 .toList();
         List<Feature> features = Arrays.stream(roles.features())
                 .mapToObj(position -> embedded.contains(position)
-                        ? embedded(position, embedded.indexOf(position))
+                        ? fitter(position).embedded(embedded.indexOf(position))
                         : feature(position))
                 .toList();
         Optional<PredictionTarget> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
@@ -109,97 +97,44 @@ public final class EncodingFitter {
                         .isEmpty();
     }
 
-    private Feature embedded(int position, int input) {
-        SourceColumn column = column(position);
-        return new Feature.Embedded(
-                column.name(),
-                input,
-                KeyType.of(column).orElseThrow(),
-                KeyType.isBag(column),
-                profile.summary(position).keys().estimate(),
-                (int) Math.ceilDiv(profile.summary(position).keys().total(), profile.rows()));
+    private FeatureFitter fitter(int position) {
+        return new FeatureFitter(column(position), profile.summary(position), profile.rows(), options);
     }
 
     private Feature feature(int position) {
-        String name = column(position).name();
-        List<Moments> moments = profile.summary(position).moments();
-        Moments only = moments.isEmpty() ? new Moments() : moments.getFirst();
-        boolean standardize = options.standardize();
-        // Days since 1970 would swamp any network, so the time line is standardised whatever the option says.
+        FeatureFitter fitter = fitter(position);
+        InputOptions inputs = options.inputs();
         return switch (column(position).kind()) {
-            case NUMBER -> new Feature.Numeric(name, scaling(name, only, standardize));
-            case DATE -> date(position, scaling(name, only, true), List.of(CalendarCycle.WEEK));
-            case TIMESTAMP -> date(position, scaling(name, only, true), List.of(CalendarCycle.DAY, CalendarCycle.WEEK));
-            case TIME -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.DAY), false);
+            case NUMBER -> fitter.number();
+            case DATE -> fitter.date(List.of(CalendarCycle.WEEK));
+            case TIMESTAMP -> fitter.date(List.of(CalendarCycle.DAY, CalendarCycle.WEEK));
+            case TIME -> fitter.time();
             case CATEGORY ->
-                new Feature.Category(
-                        name,
-                        vocabulary(position, options.inputs().maxCategories().orElse(InputOptions.CATEGORIES_DEFAULT)));
-            case BAG ->
-                new Feature.Bag(
-                        name, vocabulary(position, options.inputs().maxTerms().orElse(InputOptions.TERMS_DEFAULT)));
-            case VECTOR -> {
-                if (moments.isEmpty()) {
-                    throw new EncodingException("Column '%s' is always NULL, so its length is unknown".formatted(name));
-                }
-                yield new Feature.Vector(
-                        name,
-                        moments.stream()
-                                .map(element -> scaling(name, element, standardize))
-                                .toList());
-            }
+                fitter.category(vocabulary(position, inputs.maxCategories().orElse(InputOptions.CATEGORIES_DEFAULT)));
+            case BAG -> fitter.bag(vocabulary(position, inputs.maxTerms().orElse(InputOptions.TERMS_DEFAULT)));
+            case VECTOR -> fitter.vector();
             case UNSUPPORTED -> throw new IllegalStateException("Roles admits no such feature");
         };
     }
 
-    /**
-     * Encodes a date. The time line, and the wave of a year that the source has only a part of, are left out by
-     * default, since they would put later dates where nothing was learned.
-     */
-    private Feature date(int position, Scaling scaling, List<CalendarCycle> shortCycles) {
-        List<CalendarCycle> cycles = new ArrayList<>(shortCycles);
-        if (options.extrapolateDates() || profile.summary(position).coverage().spansTheYear()) {
-            cycles.add(CalendarCycle.YEAR);
-        }
-        return new Feature.Moment(column(position).name(), scaling, cycles, !options.extrapolateDates());
-    }
-
-    private static Scaling scaling(String column, Moments moments, boolean standardize) {
-        double mean = moments.mean();
-        if (!standardize || moments.count() == 0) {
-            return new Scaling(0, 1, mean);
-        }
-        double deviation = Math.sqrt(moments.variance(moments.count()));
-        if (!Double.isFinite(deviation)) {
-            throw new EncodingException("Column '%s' has numbers too large to standardise".formatted(column));
-        }
-        return new Scaling(mean, deviation == 0 ? 1 : deviation, mean);
-    }
-
-    private List<String> vocabulary(int position, int limit) {
+    private Vocabulary vocabulary(int position, int limit) {
         Map<String, Long> counts =
                 profile.summary(position).values().counts().orElseGet(() -> commonValues.of(column(position), limit));
-        List<String> known = counts.entrySet().stream()
-                .filter(entry -> entry.getValue() >= Math.ceilDiv(profile.rows(), RARITY))
-                .sorted(Map.Entry.<String, Long>comparingByValue()
-                        .reversed()
-                        .thenComparing(Map.Entry::getKey, TEXT_ORDER))
-                .limit(limit)
-                .map(Map.Entry::getKey)
-                .sorted(TEXT_ORDER)
-                .toList();
-        knownCounts.put(position, known.stream().mapToLong(counts::get).sum());
+        Vocabulary known = Vocabulary.of(counts, profile.rows(), limit);
+        knownCounts.put(position, known.uses());
         return known;
     }
 
     private PredictionTarget target(int position) {
         SourceColumn label = column(position);
         if (options.regression()) {
-            Moments moments = profile.summary(position).moments().getFirst();
+            NumberSummary labels = profile.summary(position).numbers().getFirst();
             return new PredictionTarget.Quantity(
                     label.name(),
                     label.type(),
-                    options.standardizeLabel() ? Optional.of(scaling(label.name(), moments, true)) : Optional.empty());
+                    options.standardizeLabel()
+                            ? Optional.of(new ScalingFitter(label).ofLabel(labels))
+                            : Optional.empty());
         }
         Map<String, Long> counts = profile.summary(position)
                 .values()
@@ -212,7 +147,7 @@ public final class EncodingFitter {
                                         ValueCounts.VALUE_CHARACTERS_MAX,
                                         SourceProfile.CLASS_CHARACTERS_MAX)));
         Comparator<String> order =
-                label.kind() == SourceColumn.Kind.NUMBER ? EncodingFitter::compareNumbers : TEXT_ORDER;
+                label.kind() == SourceColumn.Kind.NUMBER ? EncodingFitter::compareNumbers : Vocabulary.TEXT_ORDER;
         List<String> classes = counts.keySet().stream().sorted(order).toList();
         List<Double> weights = new ArrayList<>(Collections.nCopies(classes.size(), 1.0));
         options.classWeights().forEach((name, weight) -> weights.set(classNamed(name, classes, order, label), weight));

@@ -10,10 +10,10 @@ import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.exact.Moments;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
 public final class SourceProfile {
@@ -26,11 +26,20 @@ public final class SourceProfile {
 
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
-    /** The elements of all vectors together. Each has its moments in every thread's profile, and then its place in the encoding. */
-    private static final long ELEMENTS_MAX = Heap.BYTES / 1024;
+    /** The elements of all vectors together. Each has its summary in every thread's profile, and then its place in the encoding. */
+    private static final long ELEMENTS_MAX = Heap.BYTES / 3072;
 
-    /** @param moments one for a number, one for each element of a vector, or none before the first value */
-    record Summary(List<Moments> moments, ValueCounts values, DistinctCount keys, ColumnCoverage coverage) {}
+    /**
+     * @param numbers one for a number, one for each element of a vector, or none before the first value
+     * @param bags is present for a bag, and for an array that is embedded
+     */
+    record Summary(
+            List<NumberSummary> numbers,
+            ValueCounts values,
+            DistinctCount keys,
+            ColumnCoverage coverage,
+            Numerals numerals,
+            Optional<BagSummary> bags) {}
 
     @JsonProperty
     private final ColumnRoles roles;
@@ -61,7 +70,16 @@ public final class SourceProfile {
             ValueCounts values = column == roles.label()
                     ? new ValueCounts(CLASSES_MAX, CLASS_CHARACTERS_MAX)
                     : new ValueCounts(TALLIED_VALUES_MAX, charactersEach);
-            summaries.add(new Summary(new ArrayList<>(), values, new DistinctCount(), new ColumnCoverage()));
+            SourceColumn source = roles.columns().get(column);
+            boolean isBag = source.kind() == SourceColumn.Kind.BAG
+                    || (KeyType.isBag(source) && roles.embedded().contains(column));
+            summaries.add(new Summary(
+                    new ArrayList<>(),
+                    values,
+                    new DistinctCount(),
+                    new ColumnCoverage(),
+                    new Numerals(),
+                    isBag ? Optional.of(new BagSummary()) : Optional.empty()));
         }
         return new SourceProfile(roles, summaries);
     }
@@ -106,10 +124,16 @@ public final class SourceProfile {
             summaries.get(column).values().add(theirs.values());
             summaries.get(column).keys().add(theirs.keys());
             summaries.get(column).coverage().add(theirs.coverage());
-            if (!theirs.moments().isEmpty()) {
-                List<Moments> ours = momentsOfLength(column, theirs.moments().size());
+            summaries.get(column).numerals().add(theirs.numerals());
+            if (theirs.bags().isPresent()) {
+                Summary both = summaries.get(column);
+                both.bags().orElseThrow().add(theirs.bags().get(), both.values());
+            }
+            if (!theirs.numbers().isEmpty()) {
+                List<NumberSummary> ours =
+                        numbersOfLength(column, theirs.numbers().size());
                 for (int element = 0; element < ours.size(); element++) {
-                    ours.get(element).add(theirs.moments().get(element));
+                    ours.get(element).add(theirs.numbers().get(element));
                 }
             }
         }
@@ -163,6 +187,7 @@ public final class SourceProfile {
             }
             if (bag) {
                 cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
+                summaries.get(column).bags().orElseThrow().addKeys(cells, row);
             } else {
                 keys.add(KeyEncoder.keyOf(hashes[row]));
             }
@@ -179,20 +204,25 @@ public final class SourceProfile {
             case NUMBER, DATE, TIMESTAMP, TIME -> {
                 double[] numbers = new double[page.size()];
                 cells.numbers(numbers);
-                Moments moments = momentsOfLength(column, 1).getFirst();
+                NumberSummary summary = numbersOfLength(column, 1).getFirst();
                 for (int row : labelled) {
-                    addIfFinite(moments, numbers[row]);
+                    summary.add(numbers[row]);
                 }
             }
             case CATEGORY -> {
-                if (!values.overflowed()) {
-                    cells.countTexts(labelled, values::add);
+                Numerals numerals = summaries.get(column).numerals();
+                if (!values.overflowed() || !numerals.hasManyWords()) {
+                    cells.countTexts(labelled, (text, count) -> {
+                        values.add(text, count);
+                        numerals.add(text, count);
+                    });
                 }
             }
             case BAG ->
                 Arrays.stream(labelled)
                         .filter(row -> !cells.isNull(row))
-                        .forEach(row -> cells.terms(row, (term, _) -> values.add(term, 1)));
+                        .forEach(row ->
+                                summaries.get(column).bags().orElseThrow().addTerms(cells, row, values));
             case VECTOR -> addVectors(column, cells, labelled);
             case UNSUPPORTED -> throw new IllegalStateException("No feature can be of this kind");
         }
@@ -202,31 +232,25 @@ public final class SourceProfile {
         double[] vector = new double[0];
         for (int row : labelled) {
             if (!cells.isNull(row)) {
-                List<Moments> elements = momentsOfLength(column, cells.length(row));
+                List<NumberSummary> elements = numbersOfLength(column, cells.length(row));
                 vector = vector.length == elements.size() ? vector : new double[elements.size()];
                 cells.vector(row, vector);
                 for (int element = 0; element < vector.length; element++) {
-                    addIfFinite(elements.get(element), vector[element]);
+                    elements.get(element).add(vector[element]);
                 }
             }
         }
     }
 
-    private static void addIfFinite(Moments moments, double value) {
-        if (Double.isFinite(value)) {
-            moments.add(value);
-        }
-    }
-
-    private List<Moments> momentsOfLength(int column, int length) {
-        List<Moments> moments = summaries.get(column).moments();
-        if (moments.size() == length && length > 0) {
-            return moments;
+    private List<NumberSummary> numbersOfLength(int column, int length) {
+        List<NumberSummary> numbers = summaries.get(column).numbers();
+        if (numbers.size() == length && length > 0) {
+            return numbers;
         }
         String name = roles.columns().get(column).name();
-        if (!moments.isEmpty()) {
+        if (!numbers.isEmpty()) {
             throw new EncodingException("Column '%s' has vectors of different lengths, such as %d and %d"
-                    .formatted(name, Math.min(length, moments.size()), Math.max(length, moments.size())));
+                    .formatted(name, Math.min(length, numbers.size()), Math.max(length, numbers.size())));
         }
         if (length == 0 || length > VECTOR_LENGTH_MAX) {
             throw new EncodingException("Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d"
@@ -235,7 +259,7 @@ public final class SourceProfile {
         if (length > 1
                 && length
                                 + summaries.stream()
-                                        .mapToLong(summary -> summary.moments().size())
+                                        .mapToLong(summary -> summary.numbers().size())
                                         .sum()
                         > ELEMENTS_MAX) {
             throw new EncodingException(
@@ -243,8 +267,8 @@ public final class SourceProfile {
                             .formatted(ELEMENTS_MAX));
         }
         for (int element = 0; element < length; element++) {
-            moments.add(new Moments());
+            numbers.add(length == 1 ? NumberSummary.ofColumn() : NumberSummary.ofPart());
         }
-        return moments;
+        return numbers;
     }
 }

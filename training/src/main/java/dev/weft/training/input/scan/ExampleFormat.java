@@ -4,6 +4,7 @@ import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowHashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.Optional;
 /**
  * How an example lies in a spool: its label, perhaps its weight, and then its features, each in a form about as small as the column's own value.
  * It is all that a reader has to know of an encoding. {@link ExampleWriter} writes what this reads.
+ *
+ * <p>Values are {@linkplain Feature#maskRate masked} as they are read, by a <em>draw</em> that follows from the seed and the example's
+ * place in the model's order. So every node masks alike, and the copies of a row are masked each by itself, anew in every pass.
  *
  * @param classified whether the label is the number of a class, as a varint, rather than a float
  * @param weighted whether the example's weight follows the label, as a float
@@ -36,8 +40,33 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
     /**
      * A part of a spooled example. Its {@code moment} and {@code embedded} are present only for the forms MOMENT and
      * KEYS.
+     *
+     * @param maskedAt for the forms ONE_HOT and SPARSE, the only input of a masked example, which is 1
      */
-    public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
+    public record Field(
+            Form form,
+            int width,
+            Optional<Feature.Moment> moment,
+            Optional<Feature.Embedded> embedded,
+            double maskRate,
+            int maskedAt) {
+        /** A number from 0 to 1, below whose rate the field is masked. */
+        private double chance(long draw, int offset) {
+            return maskRate == 0 ? 1 : (RowHashes.combine(draw, offset) >>> 11) * 0x1p-53;
+        }
+
+        private boolean isMasked(long draw, int offset) {
+            return chance(draw, offset) < maskRate;
+        }
+    }
+
+    /** Keeps the masks unrelated to the order of the examples, which comes from the same seed. */
+    private static final long MASK_SALT = 0x6D61_736BL;
+
+    /** @param position of the example in the model's endless order */
+    public static long draw(long seed, long position) {
+        return RowHashes.combine(RowHashes.combine(MASK_SALT, seed), position);
+    }
 
     public interface InputConsumer {
         void accept(int position, float value);
@@ -54,7 +83,9 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
                     form,
                     width,
                     feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(),
-                    feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty()));
+                    feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty(),
+                    feature.maskRate(),
+                    feature instanceof Feature.Category category ? category.positionOfOthers() : width - 1));
         }
         return new ExampleFormat(
                 encoding.target().orElse(null) instanceof PredictionTarget.Classes,
@@ -96,14 +127,14 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
     }
 
     /** Reads on from the label, and overwrites all of the array, which has an element for each input. */
-    public void readFeatures(ByteCursor example, float[] into) {
+    public void readFeatures(ByteCursor example, long draw, float[] into) {
         int offset = 0;
         for (Field field : fields) {
             if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
                 Arrays.fill(into, offset, offset + field.width(), 0);
-                readEntries(field, example, offset, (position, value) -> into[position] = value);
+                readEntries(field, example, draw, offset, (position, value) -> into[position] = value);
             } else {
-                readDense(field, example, into, offset);
+                readDense(field, example, draw, into, offset);
             }
             offset += field.width();
         }
@@ -115,13 +146,13 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
      *
      * @param scratch has an element for each input
      */
-    public void readNonZeros(ByteCursor example, float[] scratch, InputConsumer consumer) {
+    public void readNonZeros(ByteCursor example, long draw, float[] scratch, InputConsumer consumer) {
         int offset = 0;
         for (Field field : fields) {
             if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
-                readEntries(field, example, offset, consumer);
+                readEntries(field, example, draw, offset, consumer);
             } else {
-                readDense(field, example, scratch, offset);
+                readDense(field, example, draw, scratch, offset);
                 for (int position = offset; position < offset + field.width(); position++) {
                     if (scratch[position] != 0) {
                         consumer.accept(position, scratch[position]);
@@ -132,7 +163,12 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         }
     }
 
-    private static void readEntries(Field field, ByteCursor example, int offset, InputConsumer consumer) {
+    private static void readEntries(Field field, ByteCursor example, long draw, int offset, InputConsumer consumer) {
+        if (field.isMasked(draw, offset)) {
+            skip(field, example);
+            consumer.accept(offset + field.maskedAt(), 1);
+            return;
+        }
         if (field.form() == Form.ONE_HOT) {
             consumer.accept(offset + example.getVarint(), 1);
             return;
@@ -145,39 +181,50 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         }
     }
 
-    private static void readDense(Field field, ByteCursor example, float[] into, int offset) {
+    private static void readDense(Field field, ByteCursor example, long draw, float[] into, int offset) {
         switch (field.form()) {
             case FLOATS -> example.getFloats(into, offset, field.width());
-            case KEYS ->
-                into[offset] =
-                        SpooledKeys.read(example, field.embedded().orElseThrow().bag(), null) ? 0 : 1;
-            case MOMENT ->
-                field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
+            case KEYS -> {
+                Feature.Embedded embedded = field.embedded().orElseThrow();
+                boolean hasKeys = SpooledKeys.read(example, embedded.bag(), null);
+                into[offset] = hasKeys && field.chance(draw, offset) >= embedded.nullRate() ? 0 : 1;
+            }
+            case MOMENT -> {
+                double days = Double.longBitsToDouble(example.getLong());
+                field.moment().orElseThrow().expand(field.isMasked(draw, offset) ? Double.NaN : days, into, offset);
+            }
             case ONE_HOT, SPARSE -> throw new IllegalArgumentException(field.form() + " is not dense");
         }
     }
 
     /** Reads on from the label, and adds the example's row of a sparse input. */
-    public void readKeys(ByteCursor example, int input, SparseRows.Builder into) {
+    public void readKeys(ByteCursor example, long draw, int input, SparseRows.Builder into) {
+        int offset = 0;
         for (Field field : fields) {
-            switch (field.form()) {
-                case FLOATS -> example.skip((long) field.width() * Float.BYTES);
-                case ONE_HOT -> example.getVarint();
-                case SPARSE -> {
-                    for (int entries = example.getVarint(); entries > 0; entries--) {
-                        example.skip((example.getVarint() & 1) * Float.BYTES);
-                    }
+            if (field.form() == Form.KEYS && field.embedded().orElseThrow().input() == input) {
+                if (!field.isMasked(draw, offset)) {
+                    SpooledKeys.read(example, field.embedded().orElseThrow().bag(), into);
                 }
-                case MOMENT -> example.skip(Double.BYTES);
-                case KEYS -> {
-                    Feature.Embedded embedded = field.embedded().orElseThrow();
-                    SpooledKeys.read(example, embedded.bag(), embedded.input() == input ? into : null);
-                    if (embedded.input() == input) {
-                        into.endRow();
-                        return;
-                    }
+                into.endRow();
+                return;
+            }
+            skip(field, example);
+            offset += field.width();
+        }
+    }
+
+    private static void skip(Field field, ByteCursor example) {
+        switch (field.form()) {
+            case FLOATS -> example.skip((long) field.width() * Float.BYTES);
+            case ONE_HOT -> example.getVarint();
+            case SPARSE -> {
+                for (int entries = example.getVarint(); entries > 0; entries--) {
+                    example.skip((long) (example.getVarint() & 1) * Float.BYTES);
                 }
             }
+            case MOMENT -> example.skip(Double.BYTES);
+            case KEYS ->
+                SpooledKeys.read(example, field.embedded().orElseThrow().bag(), null);
         }
     }
 }

@@ -50,7 +50,8 @@ final class ExampleWriter {
 
     private static FieldWriter writer(Feature feature) {
         return switch (feature) {
-            case Feature.Numeric numeric ->
+            case Feature.Numeric numeric
+            when !numeric.flagsNull() ->
                 (cells, row, out) -> out.putFloat(numeric.scaling().apply(cells.numberOrNaN(row)));
             case Feature.Moment _ -> (cells, row, out) -> out.putLong(Double.doubleToLongBits(cells.numberOrNaN(row)));
             case Feature.Category category -> {

@@ -20,7 +20,7 @@ import java.util.Objects;
 record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeights) {
     /** Fills one row of a matrix from an example. */
     interface RowFiller {
-        void fill(int row, ByteCursor example);
+        void fill(int row, ByteCursor example, long draw);
     }
 
     static BatchShape of(FeedSpec spec) {
@@ -40,16 +40,16 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         return switch (part) {
             case FEATURES -> featureFiller(cols, into);
             case LABELS -> labelFiller(cols, into);
-            case WEIGHTS -> (row, example) -> into.set(row, 0, examples.readWeight(example, classWeights));
+            case WEIGHTS -> (row, example, _) -> into.set(row, 0, examples.readWeight(example, classWeights));
         };
     }
 
     private RowFiller featureFiller(Span cols, Matrix into) {
         float[] inputs = new float[examples.width()];
         Objects.checkFromToIndex(cols.from(), cols.to(), inputs.length);
-        return (row, example) -> {
+        return (row, example, draw) -> {
             examples.readLabel(example);
-            examples.readFeatures(example, inputs);
+            examples.readFeatures(example, draw, inputs);
             MemorySegment.copy(
                     inputs,
                     cols.from(),
@@ -62,10 +62,10 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
 
     private RowFiller labelFiller(Span cols, Matrix into) {
         if (classWeights.isEmpty()) {
-            return (row, example) -> into.set(row, 0, examples.readLabel(example));
+            return (row, example, _) -> into.set(row, 0, examples.readLabel(example));
         }
         into.clear();
-        return (row, example) -> {
+        return (row, example, _) -> {
             int label = (int) examples.readLabel(example);
             if (cols.from() <= label && label < cols.to()) {
                 into.set(row, label - cols.from(), 1);

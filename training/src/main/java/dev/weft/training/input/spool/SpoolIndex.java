@@ -8,6 +8,7 @@ import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.util.List;
@@ -67,6 +68,11 @@ record SpoolIndex(
      */
     long lastIteration() {
         return window.servesEveryPass(shuffle) ? Long.MAX_VALUE / 2 : starts[window.size()] / shape.batchSize();
+    }
+
+    /** See {@link ExampleFormat#draw}. */
+    long draw(long iteration, int row) {
+        return ExampleFormat.draw(shuffle.seed(), shape.start(iteration) + row);
     }
 
     Stretch stretchAt(long position) {

@@ -76,16 +76,22 @@ final class SpoolReader implements BatchReader {
             throw new IllegalArgumentException("%s does not fit %d x %d".formatted(rect, into.rows(), into.cols()));
         }
         Known known = require(iteration);
-        BatchShape.RowFiller filler = known.index().get().shape().filler(part, rect.cols(), into);
+        SpoolIndex index = known.index().get();
+        BatchShape.RowFiller filler = index.shape().filler(part, rect.cols(), into);
         int first = rect.rows().from();
-        visit(known, iteration, rect.rows(), (row, records, record) -> filler.fill(row - first, records.open(record)));
+        visit(
+                known,
+                iteration,
+                rect.rows(),
+                (row, records, record) -> filler.fill(row - first, records.open(record), index.draw(iteration, row)));
         noteRead(known, iteration);
     }
 
     @Override
     public SparseRows readNonZeros(long iteration, Rect rect) {
         Known known = require(iteration);
-        ExampleFormat format = known.index().get().shape().examples();
+        SpoolIndex index = known.index().get();
+        ExampleFormat format = index.shape().examples();
         float[] scratch = new float[format.width()];
         Span cols = rect.cols();
         SparseRows.Builder entries = new SparseRows.Builder(rect.rows().length());
@@ -94,10 +100,10 @@ final class SpoolReader implements BatchReader {
                 entries.add(position - cols.from(), value);
             }
         };
-        visit(known, iteration, rect.rows(), (_, records, record) -> {
+        visit(known, iteration, rect.rows(), (row, records, record) -> {
             ByteCursor example = records.open(record);
             format.readLabel(example);
-            format.readNonZeros(example, scratch, inRect);
+            format.readNonZeros(example, index.draw(iteration, row), scratch, inRect);
             entries.endRow();
         });
         noteRead(known, iteration);
@@ -107,12 +113,13 @@ final class SpoolReader implements BatchReader {
     @Override
     public SparseRows readKeys(long iteration, int input, Span rows) {
         Known known = require(iteration);
-        ExampleFormat format = known.index().get().shape().examples();
+        SpoolIndex index = known.index().get();
+        ExampleFormat format = index.shape().examples();
         SparseRows.Builder keys = new SparseRows.Builder(rows.length());
-        visit(known, iteration, rows, (_, records, record) -> {
+        visit(known, iteration, rows, (row, records, record) -> {
             ByteCursor example = records.open(record);
             format.readLabel(example);
-            format.readKeys(example, input, keys);
+            format.readKeys(example, index.draw(iteration, row), input, keys);
         });
         noteRead(known, iteration);
         return keys.build();

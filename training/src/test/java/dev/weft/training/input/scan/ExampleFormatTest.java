@@ -12,6 +12,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,16 +21,28 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ExampleFormatTest {
-    private static final Feature.Scaling SCALING = new Feature.Scaling(3, 2, 3);
+    private static final Feature.Scaling SCALING = new Feature.Scaling(3, 2, 3, -5, 30_000);
+    private static final double MASK_RATE = 0.1;
+
+    /** A draw that masks none of these columns. */
+    private static final long UNMASKED = 0;
+
     private static final List<String> NAMES =
             IntStream.range(0, 2000).mapToObj("n%d"::formatted).toList();
     private static final Encoding ENCODING = new Encoding(
             List.of(
-                    new Feature.Numeric("weight", SCALING),
-                    new Feature.Category("city", NAMES.subList(0, 256)),
-                    new Feature.Moment("shipped", SCALING, List.of(CalendarCycle.values()), false),
-                    new Feature.Bag("goods", NAMES),
-                    new Feature.Numeric("pieces", SCALING)),
+                    new Feature.Numeric("weight", SCALING, false),
+                    new Feature.Category("city", NAMES.subList(0, 256), true, false, MASK_RATE),
+                    new Feature.Moment(
+                            "shipped",
+                            SCALING,
+                            List.of(CalendarCycle.values()),
+                            false,
+                            Collections.nCopies(6, Feature.Scaling.NONE),
+                            false,
+                            MASK_RATE),
+                    new Feature.Bag("goods", NAMES, Collections.nCopies(2001, Feature.Scaling.NONE), true, MASK_RATE),
+                    new Feature.Numeric("pieces", SCALING, true)),
             Optional.empty(),
             Optional.empty(),
             1,
@@ -71,16 +84,47 @@ final class ExampleFormatTest {
 
             var cursor = new ByteCursor(example, 0);
             assertThat(format.readLabel(cursor)).isEqualTo(row);
-            format.readFeatures(cursor, dense);
+            format.readFeatures(cursor, UNMASKED, dense);
             assertThat(dense).isEqualTo(expected);
             assertThat(cursor.offset()).isEqualTo(example.byteSize());
 
             cursor = new ByteCursor(example, 0);
             format.readLabel(cursor);
             float[] sparse = new float[format.width()];
-            format.readNonZeros(cursor, dense, (position, value) -> sparse[position] += value);
+            format.readNonZeros(cursor, UNMASKED, dense, (position, value) -> sparse[position] += value);
             assertThat(sparse).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void theCopiesOfARowAreMaskedEachByItselfAndAlikeInBothWaysOfReading() {
+        ExampleFormat format = ExampleFormat.of(ENCODING);
+        MemorySegment example = MemorySegment.ofBuffer(written(0).contents());
+        int otherCity = 1 + 256;
+        int noGoods = format.width() - 3;
+        int copies = 4000;
+        int[] masked = new int[3];
+        for (int position = 0; position < copies; position++) {
+            long draw = ExampleFormat.draw(7, position);
+            float[] dense = new float[format.width()];
+            var cursor = new ByteCursor(example, 0);
+            format.readLabel(cursor);
+            format.readFeatures(cursor, draw, dense);
+            assertThat(cursor.offset()).isEqualTo(example.byteSize());
+
+            float[] sparse = new float[format.width()];
+            cursor = new ByteCursor(example, 0);
+            format.readLabel(cursor);
+            format.readNonZeros(cursor, draw, dense.clone(), (input, value) -> sparse[input] += value);
+            assertThat(sparse).isEqualTo(dense);
+
+            masked[0] += (int) dense[otherCity];
+            masked[1] += (int) dense[noGoods];
+            masked[2] += (int) (dense[otherCity] * dense[noGoods]);
+        }
+        assertThat(masked[0]).isBetween(340, 460);
+        assertThat(masked[1]).isBetween(340, 460);
+        assertThat(masked[2]).isBetween(20, 60);
     }
 
     /** As dense floats the first row would take 9 kB. Its own values are three numbers, a text and three weighted terms. */

@@ -52,7 +52,17 @@ final class FeedCluster implements AutoCloseable {
     FeedSpec fit(Optional<String> id, int batchSize) {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
-                Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, Optional.empty());
+                Optional.empty(),
+                id,
+                false,
+                false,
+                false,
+                false,
+                Map.of(),
+                InputOptions.NONE,
+                false,
+                Optional.empty(),
+                0);
         Encoding encoding = feeds.getFirst().fit(source, options).encoding();
         table.scans = 0;
         return new FeedSpec(source, encoding, 7, batchSize);

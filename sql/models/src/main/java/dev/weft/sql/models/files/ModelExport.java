@@ -27,7 +27,10 @@ import java.util.TreeMap;
  */
 final class ModelExport {
     static final String FORMAT_KEY = "weft.format";
-    static final String FORMAT = "1";
+
+    /** Format 2 has bounds and flags in its encoding, which a reader of format 1 would pass over. */
+    static final int FORMAT = 2;
+
     static final String VERSION_KEY = "weft.version";
     static final String ENCODING_KEY = "weft.encoding";
 
@@ -97,7 +100,7 @@ final class ModelExport {
     private Map<String, String> metadata() {
         return new TreeMap<>(Map.of(
                 FORMAT_KEY,
-                FORMAT,
+                String.valueOf(FORMAT),
                 "weft.model",
                 model.name(),
                 VERSION_KEY,

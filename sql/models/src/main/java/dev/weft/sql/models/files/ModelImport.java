@@ -35,10 +35,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Makes a safetensors file version 0 of a model that has no version yet. */
 record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.Claim memory) {
-    /** An encoding has eight tokens for each input, so this is a quarter of a million inputs with the smallest heap. */
+    /** An encoding has twelve tokens for each input, so this is 170,000 inputs with the smallest heap. */
     private static final long ENCODING_TOKENS_MAX = Heap.BYTES / 256;
 
     Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
@@ -98,8 +99,10 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
     }
 
     private static Optional<Encoding> encodingIn(Safetensors head) throws IOException {
-        String format = head.metadata().getOrDefault(ModelExport.FORMAT_KEY, ModelExport.FORMAT);
-        if (!format.equals(ModelExport.FORMAT)) {
+        String format = head.metadata().getOrDefault(ModelExport.FORMAT_KEY, "1");
+        if (IntStream.rangeClosed(1, ModelExport.FORMAT)
+                .mapToObj(String::valueOf)
+                .noneMatch(format::equals)) {
             throw invalid("This file is in Weft's format %s, which needs a newer Weft", format);
         }
         String json = head.metadata().get(ModelExport.ENCODING_KEY);

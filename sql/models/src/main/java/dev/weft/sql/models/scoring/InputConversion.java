@@ -7,6 +7,7 @@ import dev.weft.sql.models.input.cells.ScalarForm;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.CharType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
@@ -28,10 +29,14 @@ import java.util.stream.Stream;
  * @param trained its type in the model's query
  */
 record InputConversion(ColumnMetadata given, Type trained) {
+    /** A cast to this type only drops the padding. */
+    static final String LONGEST_CHAR = "char(%d)".formatted(CharType.MAX_LENGTH);
+
     private static final Set<ScalarForm> FLOATING = Set.of(ScalarForm.SINGLE, ScalarForm.FLOATING);
     private static final Set<ScalarForm> NUMBERS =
             Set.of(ScalarForm.INTEGRAL, ScalarForm.DECIMAL, ScalarForm.SINGLE, ScalarForm.FLOATING);
     private static final Set<ScalarForm> MOMENTS = Set.of(ScalarForm.DAY, ScalarForm.TIMESTAMP, ScalarForm.INSTANT);
+    private static final Set<ScalarForm> SPELLED = Set.of(ScalarForm.TRUTH, ScalarForm.UNIQUE);
 
     /**
      * An item of a select list, with the column's own name.
@@ -43,7 +48,7 @@ record InputConversion(ColumnMetadata given, Type trained) {
         if (everyPart(given.getType(), trained, InputConversion::meansTheSame)) {
             return column;
         }
-        if (!everyPart(given.getType(), trained, InputConversion::isSameKind)) {
+        if (!isPossible()) {
             throw new TrinoException(
                     TYPE_MISMATCH,
                     "Column '%s' must be %s, not %s"
@@ -58,8 +63,15 @@ record InputConversion(ColumnMetadata given, Type trained) {
         }
         String refusal = "The model reads column '%s' as %s, and the input has a value that this type cannot hold"
                 .formatted(given.getName(), trained.getDisplayName());
-        return "IF(CAST(%1$s AS %2$s) IS NOT DISTINCT FROM %3$s, %1$s, fail('%4$s')) AS %3$s"
-                .formatted(cast, inSql(given.getType()), column, refusal.replace("'", "''"));
+        // Text is the same with its padding and without.
+        String unchanged = trained instanceof CharType
+                ? "%s IS NOT DISTINCT FROM CAST(%s AS %s)".formatted(cast, column, LONGEST_CHAR)
+                : "CAST(%s AS %s) IS NOT DISTINCT FROM %s".formatted(cast, inSql(given.getType()), column);
+        return "IF(%s, %s, fail('%s')) AS %s".formatted(unchanged, cast, refusal.replace("'", "''"), column);
+    }
+
+    boolean isPossible() {
+        return everyPart(given.getType(), trained, InputConversion::isSameKind);
     }
 
     /** Whether two types are built alike, and each pair of their simple parts passes a test. A NULL passes for anything. */
@@ -107,7 +119,10 @@ record InputConversion(ColumnMetadata given, Type trained) {
     private static boolean needsNoCheck(Type from, Type to) {
         return meansTheSame(from, to)
                 || from.getBaseName().equals("unknown")
-                || (NUMBERS.contains(ScalarForm.of(from)) && FLOATING.contains(ScalarForm.of(to)));
+                || (NUMBERS.contains(ScalarForm.of(from)) && FLOATING.contains(ScalarForm.of(to)))
+                || (from instanceof VarcharType && to.getDisplayName().equals(LONGEST_CHAR))
+                // The cast itself refuses any text that spells no such value.
+                || (from instanceof VarcharType && SPELLED.contains(ScalarForm.of(to)));
     }
 
     /** A type's name, with no bound on the length of text, since a cast would cut longer text short. */

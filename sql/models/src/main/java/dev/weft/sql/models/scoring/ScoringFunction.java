@@ -139,7 +139,9 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             Supplier<TrainingRecipe> recipe = () ->
                     Versions.recipeOf(StatementScope.of(transaction).snapshot(), subject.model(), subject.version());
             return analyze(
-                    subject, names -> ScoringInput.of(argument, subject.model(), names, recipe, engine, session));
+                    subject,
+                    names -> ScoringInput.of(
+                            argument, subject.model(), scorers.of(subject).encoding(), names, recipe, engine, session));
         });
     }
 

@@ -4,7 +4,9 @@ import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.Page;
@@ -29,8 +31,8 @@ import java.util.stream.IntStream;
  * How a scoring function gets a model's columns from its input. It travels in the function's handle.
  *
  * @param read the columns that it takes from the input
- * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read
- * @param conversion for a {@code TRANSFORM}, the select list that gives the columns that are read the types of the model's query
+ * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read, converted
+ * @param conversion the select list that gives the columns that are read the types that training had; empty if none is needed
  * @param startMillis of the statement
  */
 public record ScoringInput(
@@ -42,6 +44,7 @@ public record ScoringInput(
     static ScoringInput of(
             TableArgument argument,
             Model model,
+            Encoding encoding,
             List<String> names,
             Supplier<TrainingRecipe> recipe,
             EngineServices engine,
@@ -52,7 +55,7 @@ public record ScoringInput(
         if (model.definition().transform().isEmpty()) {
             InputColumns columns = InputColumns.select(argument, names);
             requireNoOtherUnnamed(argument, columns);
-            return new ScoringInput(columns, columns, "", start.toEpochMilli(), authors.apply(names));
+            return converted(columns, FittedTypes.of(encoding), engine, start, authors.apply(names));
         }
         List<ColumnMetadata> all = Streams.mapWithIndex(
                         argument.getRowType().getFields().stream(),
@@ -74,6 +77,38 @@ public record ScoringInput(
                     "The model's TRANSFORM needs other input: " + e.getRawMessage(),
                     e);
         }
+    }
+
+    /** Converts those columns whose values would otherwise mean something else than they did in training. */
+    private static ScoringInput converted(
+            InputColumns read,
+            Map<String, String> fitted,
+            EngineServices engine,
+            Instant start,
+            AuthorsSettings authors) {
+        List<InputConversion> conversions = Streams.zip(
+                        read.names().stream(), read.types().stream(), ColumnMetadata::new)
+                .map(column -> {
+                    String given = column.getType().getDisplayName();
+                    // Longer text is a value that the model does not know, and no mistake.
+                    String trained = fitted.getOrDefault(column.getName(), given)
+                            .replaceAll("\\bchar\\(\\d+\\)", InputConversion.LONGEST_CHAR);
+                    var conversion = new InputConversion(
+                            column, FittedTypes.readsAs(given, trained) ? column.getType() : engine.type(trained));
+                    // What cannot be converted stays as it is, for the encoding to refuse.
+                    return conversion.isPossible() ? conversion : new InputConversion(column, column.getType());
+                })
+                .toList();
+        List<Type> types = conversions.stream().map(InputConversion::trained).toList();
+        String selectList = types.equals(read.types())
+                ? ""
+                : conversions.stream().map(InputConversion::selectItem).collect(Collectors.joining(", "));
+        return new ScoringInput(
+                read,
+                new InputColumns(read.names(), types, read.positions()),
+                selectList,
+                start.toEpochMilli(),
+                authors);
     }
 
     /** A column without a name is found by its position, which is safe only while the input has no others of that kind. */
@@ -128,11 +163,14 @@ public record ScoringInput(
      * thread-safe.
      */
     UnaryOperator<Page> derivation(Model model, RowExpressions expressions) {
-        if (model.definition().transform().isEmpty()) {
+        if (conversion.isEmpty()) {
             return UnaryOperator.identity();
         }
         var settings = SourceStatements.settings(model.definition().source(), Instant.ofEpochMilli(startMillis));
         var converted = expressions.compile(conversion, read.names(), readAs(read.types()), settings);
+        if (model.definition().transform().isEmpty()) {
+            return converted.function()::apply;
+        }
         var transformed = expressions.compile(
                 model.definition().transform().get(), derived.names(), readAs(converted.types()), settings);
         return page -> transformed.function().apply(converted.function().apply(page));

@@ -27,10 +27,9 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
-import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.NumericLabels;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.Jobs;
@@ -56,8 +55,6 @@ import java.util.function.Supplier;
 /** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
 final class DefiningStatements {
     static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
-
-    private static final int NUMERIC_CLASSES_MAX = 100;
 
     /** These leave a loss room within a float to fall by far, and to rise somewhat. */
     private static final double FIRST_LOSS_MIN = 1e-30;
@@ -108,11 +105,11 @@ final class DefiningStatements {
         }
         Feeds.Fitted fitted = feeds.fit(
                 freeze(definition, before, create.query()), definition.options().encoding());
-        Encoding encoding = fitted.encoding().holdingOut(definition.options().holdout());
+        Encoding encoding = (create.options().containsKey("task")
+                        ? fitted.encoding()
+                        : NumericLabels.checked(fitted.encoding()))
+                .holdingOut(definition.options().holdout());
         requireHeldOutLossToFit(encoding, definition);
-        if (!create.options().containsKey("task")) {
-            requireFewNumericClasses(encoding);
-        }
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs =
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), definition.options(), store, open.lease());
@@ -131,22 +128,6 @@ final class DefiningStatements {
                     : Transaction.on(snapshot).build());
         }
         return InputColumnRow.rows(encoding);
-    }
-
-    /**
-     * Refuses a numeric label with many values, unless the task is given. Such a label is far more often an amount than
-     * a class.
-     */
-    private static void requireFewNumericClasses(Encoding encoding) {
-        for (ColumnReport report : encoding.reports()) {
-            if (report.role().equals("label")
-                    && report.column().kind() == SourceColumn.Kind.NUMBER
-                    && encoding.labelWidth() > NUMERIC_CLASSES_MAX) {
-                throw ModelException.invalid(
-                        "Label '%s' is a number with %d different values; add task = 'regression' to predict the amount, or task = 'classification' if each value is a class",
-                        report.column().name(), encoding.labelWidth());
-            }
-        }
     }
 
     /** The held-out loss is in the label's own units, and is kept as a float. Beyond that range every check would give 0 or infinity. */

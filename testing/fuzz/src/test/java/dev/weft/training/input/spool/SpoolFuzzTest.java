@@ -32,9 +32,12 @@ final class SpoolFuzzTest {
                     true,
                     false,
                     List.of(
-                            new ExampleFormat.Field(ExampleFormat.Form.FLOATS, 2, Optional.empty(), Optional.empty()),
-                            new ExampleFormat.Field(ExampleFormat.Form.ONE_HOT, 3, Optional.empty(), Optional.empty()),
-                            new ExampleFormat.Field(ExampleFormat.Form.SPARSE, 9, Optional.empty(), Optional.empty()))),
+                            new ExampleFormat.Field(
+                                    ExampleFormat.Form.FLOATS, 2, Optional.empty(), Optional.empty(), 0, 0),
+                            new ExampleFormat.Field(
+                                    ExampleFormat.Form.ONE_HOT, 3, Optional.empty(), Optional.empty(), 0, 0),
+                            new ExampleFormat.Field(
+                                    ExampleFormat.Form.SPARSE, 9, Optional.empty(), Optional.empty(), 0, 0))),
             List.of(1.0, 2.0));
 
     @Test
@@ -86,7 +89,7 @@ final class SpoolFuzzTest {
 
     private static void copy(SpoolRecords records, int record, Matrix into) {
         for (BatchPart part : BatchPart.values()) {
-            SHAPE.filler(part, Span.of(into.cols()), into).fill(0, records.open(record));
+            SHAPE.filler(part, Span.of(into.cols()), into).fill(0, records.open(record), 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files.onnx;
 
+import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.DOUBLE;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.FLOAT;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.STRING;
 import static dev.weft.sql.models.files.onnx.OnnxInputs.ROWS;
@@ -29,6 +30,9 @@ public final class Onnx {
      * one number, and a single row would look like a repeated one.
      */
     private static final int SOME_ROWS = 2;
+
+    private static final double MEAN_IN_SCALES_MAX = 100;
+    private static final double SCALE_MAX = 1e30;
 
     private final OnnxGraph graph = new OnnxGraph();
     private final Map<Slot, String> slots = new HashMap<>();
@@ -149,20 +153,33 @@ public final class Onnx {
             String probabilities =
                     standardNetwork ? result : predictsLogits ? graph.apply("Softmax", result) : normalized(result);
             String likeliest = graph.apply("ArgMax", Map.of("axis", 1, "keepdims", 0), probabilities);
-            graph.output("prediction", graph.apply("Gather", graph.strings(classes.values()), likeliest), STRING, ROWS);
+            List<String> names = classes.values().stream()
+                    .map(name -> OnnxInputs.padded(name, classes.type()))
+                    .toList();
+            graph.output("prediction", graph.apply("Gather", graph.strings(names), likeliest), STRING, ROWS);
             graph.output("probabilities", probabilities, FLOAT, ROWS, width);
         } else if (width == 1) {
+            String column = graph.apply("Squeeze", result, graph.longs(1));
             if (encoding.target().orElse(null) instanceof PredictionTarget.Quantity quantity
                     && quantity.scaling().isPresent()) {
                 Feature.Scaling scaling = quantity.scaling().get();
-                result = graph.apply(
-                        "Add", graph.apply("Mul", result, graph.scalar((float) scaling.scale())), graph.scalar((float)
-                                scaling.mean()));
+                String difference = graph.apply("Mul", graph.cast(column, DOUBLE), graph.doubles(scaling.scale()));
+                String amount = graph.apply("Add", difference, graph.doubles(scaling.mean()));
+                OnnxGraph.Type type = fitsAFloat(scaling) ? FLOAT : DOUBLE;
+                graph.output("prediction", graph.cast(amount, type), type, ROWS);
+            } else {
+                graph.output("prediction", column, FLOAT, ROWS);
             }
-            graph.output("prediction", graph.apply("Squeeze", result, graph.longs(1)), FLOAT, ROWS);
         } else {
             graph.output("prediction", result, FLOAT, ROWS, width);
         }
+    }
+
+    /** A float cannot hold a large mean together with a small difference from it. */
+    private static boolean fitsAFloat(Feature.Scaling label) {
+        return Math.abs(label.mean()) <= MEAN_IN_SCALES_MAX * label.scale()
+                && label.scale() < SCALE_MAX
+                && label.scale() > 1 / SCALE_MAX;
     }
 
     /** Does in ONNX what {@link Probabilities#normalize} does. */

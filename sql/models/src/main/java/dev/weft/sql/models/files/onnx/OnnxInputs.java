@@ -8,12 +8,18 @@ import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.FittedTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** What {@code FeatureEncoder} does, in ONNX: from an input for each column to the matrix of features. */
@@ -23,6 +29,8 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
     /** What an embedded column's input takes for NULL. */
     private static final long NO_ID = Long.MIN_VALUE;
 
+    private static final Pattern CHAR = Pattern.compile("\\bchar\\((\\d+)\\)");
+
     /** Two matrices with a row for each example: the ids of its keys, and their weights. */
     record Keys(String ids, String weights) {}
 
@@ -31,23 +39,29 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
     }
 
     String encode(Encoding encoding) {
-        return sideBySide(encoding.features().stream().map(this::encode).toList());
+        Map<String, String> types = FittedTypes.of(encoding);
+        return sideBySide(encoding.features().stream()
+                .map(feature -> encode(feature, types.getOrDefault(feature.column(), "")))
+                .toList());
     }
 
-    private String encode(Feature feature) {
+    private String encode(Feature feature, String type) {
         return switch (feature) {
-            case Feature.Numeric numeric -> scaled(column(numeric, DOUBLE), List.of(numeric.scaling()));
-            case Feature.Vector vector ->
-                scaled(graph.input(vector.column(), DOUBLE, ROWS, vector.width()), vector.elements());
+            case Feature.Numeric numeric -> {
+                String values = column(numeric, DOUBLE);
+                String input = scaled(values, List.of(numeric.scaling()));
+                yield numeric.flagsNull() ? sideBySide(List.of(input, missing(values))) : input;
+            }
+            case Feature.Vector vector -> vector(vector);
             case Feature.Moment moment -> moment(moment);
             case Feature.Category category -> {
+                String found =
+                        positionOf(column(category, STRING), category.positions(), category.positionOfOthers(), type);
                 String positions =
                         graph.longs(LongStream.range(0, category.width()).toArray());
-                yield graph.cast(
-                        graph.apply("Equal", positionOf(column(category, STRING), category.values()), positions),
-                        FLOAT);
+                yield graph.cast(graph.apply("Equal", found, positions), FLOAT);
             }
-            case Feature.Bag bag -> bag(bag);
+            case Feature.Bag bag -> bag(bag, type);
             case Feature.Embedded embedded -> embedded(embedded);
         };
     }
@@ -57,24 +71,46 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
     }
 
     private String scaled(String values, List<Scaling> scalings) {
-        String filled = graph.apply("Where", isFinite(values), values, each(scalings, Scaling::fill));
+        String raised = graph.apply("Max", values, each(scalings, Scaling::low));
+        String bounded = graph.apply("Min", raised, each(scalings, Scaling::high));
+        String filled = graph.apply("Where", isFinite(values), bounded, each(scalings, Scaling::fill));
         String centred = graph.apply("Sub", filled, each(scalings, Scaling::mean));
         return graph.cast(graph.apply("Div", centred, each(scalings, Scaling::scale)), FLOAT);
     }
 
+    private String missing(String values) {
+        return graph.cast(graph.apply("Not", isFinite(values)), FLOAT);
+    }
+
+    private String vector(Feature.Vector vector) {
+        String values =
+                graph.input(vector.column(), DOUBLE, ROWS, vector.elements().size());
+        String inputs = scaled(values, vector.elements());
+        if (vector.flagged().isEmpty()) {
+            return inputs;
+        }
+        String flagged =
+                graph.longs(vector.flagged().stream().mapToLong(Long::valueOf).toArray());
+        return sideBySide(List.of(inputs, missing(graph.apply("Gather", Map.of("axis", 1), values, flagged))));
+    }
+
     private String moment(Feature.Moment moment) {
         String days = column(moment, DOUBLE);
-        String known = isFinite(days);
         List<String> parts = new ArrayList<>();
         if (!moment.cyclesOnly()) {
             parts.add(scaled(days, List.of(moment.scaling())));
         }
+        Iterator<Scaling> waves = moment.waves().iterator();
         for (CalendarCycle cycle : moment.cycles()) {
             String into = graph.apply("Mod", Map.of("fmod", 1), days, graph.doubles(cycle.days()));
             String angle = graph.cast(graph.apply("Mul", into, graph.doubles(2 * Math.PI / cycle.days())), FLOAT);
             for (String wave : List.of("Sin", "Cos")) {
-                parts.add(graph.apply("Where", known, graph.apply(wave, angle), graph.scalar(0)));
+                String value = graph.apply("Where", isFinite(days), graph.apply(wave, angle), graph.scalar(Float.NaN));
+                parts.add(scaled(graph.cast(value, DOUBLE), List.of(waves.next())));
             }
+        }
+        if (moment.flagsNull()) {
+            parts.add(missing(days));
         }
         return sideBySide(parts);
     }
@@ -89,36 +125,88 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
                 ? graph.input(feature.column(), OnnxGraph.Type.INT64, ROWS, length)
                 : column(feature, OnnxGraph.Type.INT64);
         String weights = feature.bag()
-                ? graph.input(feature.column() + ".weights", FLOAT, ROWS, length)
+                ? keyWeights(feature, weightsOf(feature, length))
                 : graph.cast(graph.apply("Not", graph.apply("Equal", ids, graph.longs(NO_ID))), FLOAT);
         sparseInputs.put(feature.input(), new Keys(ids, weights));
-        String total = graph.apply("ReduceSum", graph.apply("Abs", weights), graph.longs(1));
-        return graph.cast(graph.apply("Equal", total, graph.scalar(0)), FLOAT);
+        return allZero(weights);
     }
 
-    private String bag(Feature.Bag bag) {
+    /** Declares the input for a bag's weights. One that is not finite counts as 0. */
+    private String weightsOf(Feature bag, String length) {
+        String weights = graph.input(bag.column() + ".weights", FLOAT, ROWS, length);
+        return graph.apply("Where", isFinite(graph.cast(weights, DOUBLE)), weights, graph.scalar(0));
+    }
+
+    private String keyWeights(Feature.Embedded feature, String weights) {
+        if (feature.weights().isEmpty()) {
+            return weights;
+        }
+        String each = scaled(
+                graph.cast(weights, DOUBLE), List.of(feature.weights().get().each()));
+        String totalMax = graph.scalar((float) feature.weights().get().totalMax());
+        return graph.apply("Mul", each, graph.apply("Div", totalMax, graph.apply("Max", magnitude(each), totalMax)));
+    }
+
+    private String bag(Feature.Bag bag, String type) {
         String length = bag.column() + "_terms";
         String terms = graph.input(bag.column(), STRING, ROWS, length);
-        String weights = graph.input(bag.column() + ".weights", FLOAT, ROWS, length);
-        return graph.apply(
+        int others = bag.terms().size();
+        String totals = graph.apply(
                 "ScatterElements",
                 Map.of("axis", 1, "reduction", "add"),
-                graph.apply("ConstantOfShape", graph.shapeLike(terms, bag.width())),
-                positionOf(terms, bag.terms()),
-                weights);
+                graph.apply("ConstantOfShape", graph.shapeLike(terms, others + 1)),
+                positionOf(terms, FeatureEncoder.positionsOf(bag.terms()), others, type),
+                weightsOf(bag, length));
+        if (bag.weights().isEmpty()) {
+            return totals;
+        }
+        String inputs = graph.apply(
+                "Where",
+                graph.apply("Equal", totals, graph.scalar(0)),
+                totals,
+                scaled(graph.cast(totals, DOUBLE), bag.weights()));
+        if (!bag.flagsEmpty()) {
+            return inputs;
+        }
+        String counted = bag.ignoresOthers()
+                ? graph.apply("Slice", totals, graph.longs(0), graph.longs(others), graph.longs(1))
+                : totals;
+        return sideBySide(List.of(inputs, allZero(counted)));
+    }
+
+    private String magnitude(String rows) {
+        return graph.apply("ReduceSum", graph.apply("Abs", rows), graph.longs(1));
+    }
+
+    private String allZero(String rows) {
+        return graph.cast(graph.apply("Equal", magnitude(rows), graph.scalar(0)), FLOAT);
     }
 
     /**
-     * Maps texts to their positions among the known ones. Any other text goes to the last position. ONNX wants at least
-     * one key, so an empty list gets a placeholder.
+     * Maps texts to their positions. A {@code CHAR} is also known with its padding, as clients get it. ONNX wants at least one
+     * key, so an empty map gets a placeholder.
      */
-    private String positionOf(String texts, List<String> known) {
-        List<String> keys = known.isEmpty() ? List.of(Encoding.OTHER) : known;
-        List<Integer> positions = IntStream.range(0, keys.size()).boxed().toList();
+    private String positionOf(String texts, Map<String, Integer> known, int ofOthers, String type) {
+        SortedMap<String, Integer> positions =
+                new TreeMap<>(known.isEmpty() ? Map.of(Encoding.OTHER, ofOthers) : known);
+        known.forEach((text, position) -> positions.put(padded(text, type), position));
         return graph.apply(
                 "LabelEncoder",
-                Map.of("keys_strings", keys, "values_int64s", positions, "default_int64", known.size()),
+                Map.of(
+                        "keys_strings",
+                        List.copyOf(positions.keySet()),
+                        "values_int64s",
+                        List.copyOf(positions.values()),
+                        "default_int64",
+                        ofOthers),
                 texts);
+    }
+
+    /** A text as a client gets it from a column of this type, or from an array or a map of it. */
+    static String padded(String text, String type) {
+        Matcher fixed = CHAR.matcher(type);
+        int length = fixed.find() ? Integer.parseInt(fixed.group(1)) : 0;
+        return text + " ".repeat(Math.max(0, length - text.codePointCount(0, text.length())));
     }
 
     private String isFinite(String values) {

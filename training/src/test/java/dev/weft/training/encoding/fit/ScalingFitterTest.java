@@ -1,0 +1,102 @@
+package dev.weft.training.encoding.fit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.training.encoding.Feature.Scaling;
+import dev.weft.training.encoding.SourceColumn;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ScalingFitterTest {
+    private static final int ROWS = 10_000;
+    private static final ScalingFitter DOUBLES =
+            new ScalingFitter(new SourceColumn("x", "double", SourceColumn.Kind.NUMBER));
+
+    @Test
+    void wildValuesLeaveTheScaleAsItWas() {
+        Scaling scaling = fit(row -> switch (row) {
+            case 1 -> 1e6;
+            case 2 -> Double.MAX_VALUE;
+            case 3 -> -5e3;
+            default -> row % 101;
+        });
+        assertThat(scaling.mean()).isCloseTo(50, within(0.1));
+        assertThat(scaling.scale()).isCloseTo(29.1, within(0.1));
+        assertThat(scaling.apply(1e300)).isBetween(3f, 4f);
+    }
+
+    @Test
+    void aCodeForMissingIsWildHoweverOftenItOccurs() {
+        assertThat(fit(row -> row % 5 == 0 ? 999_999 : row % 101).scale()).isCloseTo(29.1, within(0.2));
+    }
+
+    @Test
+    void aHeavyTailIsHardlyEverTakenForWild() {
+        long cut = IntStream.range(0, 100)
+                .filter(seed -> {
+                    Random random = new Random(seed);
+                    NumberSummary numbers = summary(ROWS, _ -> Math.exp(2 * random.nextGaussian()));
+                    return TameNumbers.ofFeature(numbers).count() < ROWS;
+                })
+                .count();
+        assertThat(cut).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void oneRowInAMillionIsNoVariation() {
+        Scaling scaling = DOUBLES.standard(summary(1_000_000, row -> row == 7 ? 3 : 2), 1_000_000);
+        assertThat(scaling).isEqualTo(Scaling.constant(2));
+    }
+
+    @Test
+    void aRareFlagIsKeptAtAModestSize() {
+        assertThat(fit(row -> row % 500 == 0 ? 1 : 0).apply(1)).isCloseTo(5, within(0.1f));
+    }
+
+    @Test
+    void roundingIsNoVariationButATinyMeasurementIs() {
+        assertThat(fit(row -> (Math.sin(row) + 0.1) - Math.sin(row)).apply(7)).isCloseTo(0, within(1e-9f));
+        assertThat(fit(row -> 1e-18 * Math.sin(row)).apply(1e-18)).isGreaterThan(1);
+    }
+
+    @Test
+    void aLabelThatIsNearlyAlwaysZeroKeepsItsOtherRows() {
+        Scaling scaling = DOUBLES.ofLabel(summary(ROWS, row -> row == 5 ? 1e6 : 0));
+        assertThat(scaling.covers(1e6)).isTrue();
+    }
+
+    @Test
+    void theOrderAndThePartsOfTheNumbersChangeNothing() {
+        Random random = new Random(1);
+        List<Double> numbers = new ArrayList<>(List.of(1e9, 0.0, -0.0));
+        random.ints(ROWS, 0, 300).forEach(number -> numbers.add(number / 7.0));
+        NumberSummary whole = summary(numbers.size(), numbers::get);
+
+        Collections.shuffle(numbers, random);
+        NumberSummary merged = NumberSummary.ofColumn();
+        for (int from = 0; from < numbers.size(); from += 700) {
+            List<Double> part = numbers.subList(from, Math.min(numbers.size(), from + 700));
+            merged.add(Json.read(Json.write(summary(part.size(), part::get)), NumberSummary.class));
+        }
+        assertThat(merged.lowest().toBytes()).isEqualTo(whole.lowest().toBytes());
+        assertThat(merged.highest().toBytes()).isEqualTo(whole.highest().toBytes());
+        assertThat(DOUBLES.standard(merged, ROWS)).isEqualTo(DOUBLES.standard(whole, ROWS));
+    }
+
+    private static Scaling fit(IntToDoubleFunction values) {
+        return DOUBLES.standard(summary(ROWS, values), ROWS);
+    }
+
+    private static NumberSummary summary(int rows, IntToDoubleFunction values) {
+        NumberSummary numbers = NumberSummary.ofColumn();
+        IntStream.range(0, rows).mapToDouble(values).forEach(numbers::add);
+        return numbers;
+    }
+}
