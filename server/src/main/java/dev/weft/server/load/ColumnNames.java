@@ -9,14 +9,15 @@ import java.util.Locale;
 final class ColumnNames {
     private ColumnNames() {}
 
-    static List<String> of(String file, List<String> written) {
+    /** @param advice ends the message if two names are the same */
+    static List<String> of(String file, List<String> written, String advice) {
         List<String> names = new ArrayList<>();
         for (String name : written) {
             String plain = name.isBlank()
                     ? "column" + (names.size() + 1)
                     : name.strip().toLowerCase(Locale.ROOT);
             if (names.contains(plain)) {
-                throw new CommandException(file + " has two columns named " + plain);
+                throw new CommandException(file + " has two columns named " + plain + advice);
             }
             names.add(plain);
         }

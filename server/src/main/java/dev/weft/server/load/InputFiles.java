@@ -10,12 +10,12 @@ sealed interface InputFiles permits TextFiles, ParquetFiles {
     /**
      * How to select the uploaded rows.
      *
-     * @param from a relation with exactly these columns
+     * @param from a relation that has these columns
      * @param notes what the user should be told after the load
      */
     record Rows(List<String> columns, String from, List<String> notes) {}
 
-    /** The columns' names, in lower case. JSON has none until all of it has been read. */
+    /** The columns' names, in lower case, that a table must have. JSON has none until all of it has been read. */
     List<String> columns();
 
     /** Uploads the files, and tells {@code progress} how many more of their bytes have been read. */

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /** Rewrites an array of objects, or objects that span several lines, with one object on each line. It holds one object at a time. */
 final class JsonLines extends InputStream {
     private static final Pattern OBJECTS = Pattern.compile("\\s*(\\[\\s*)?\\{\\s*[\"}]");
-    private static final Pattern ALREADY_LINES = Pattern.compile("\\s*\\{[^\\n]*\\}[ \\t\\r]*(\\n|\\z)");
+    private static final Pattern ALREADY_LINES = Pattern.compile("\\s*\\{[^\\r\\n]*\\}[ \\t\\r]*(\\n|\\z)");
 
     private final JsonParser parser;
     private InputStream line = InputStream.nullInputStream();

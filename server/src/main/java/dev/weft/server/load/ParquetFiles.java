@@ -42,7 +42,8 @@ final class ParquetFiles implements InputFiles {
         }
         columns = ColumnNames.of(
                 files.getFirst().name(),
-                schema.stream().map(ColumnMetadata::getName).toList());
+                schema.stream().map(ColumnMetadata::getName).toList(),
+                "");
     }
 
     static boolean isParquet(InputFile file) throws IOException {

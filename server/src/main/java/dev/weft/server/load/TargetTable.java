@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Quoting;
 import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Numerals;
 import dev.weft.sql.io.load.text.TypeGuess;
 import io.airlift.slice.Slices;
 import java.sql.SQLException;
@@ -48,7 +49,8 @@ record TargetTable(String schema, String table, Map<String, String> types) {
     void checkHas(Collection<String> columns) {
         for (String column : columns) {
             if (!isNew() && !types.containsKey(column)) {
-                throw new CommandException("the table " + table + " has no column named " + column);
+                throw new CommandException("the table " + table + " has no column named " + column
+                        + (TypeGuess.looksLikeValue(Slices.utf8Slice(column)) ? TextFiles.IF_NO_HEADER : ""));
             }
         }
     }
@@ -58,8 +60,8 @@ record TargetTable(String schema, String table, Map<String, String> types) {
         String name = identifier(schema) + "." + identifier(table);
         String columns = rows.columns().stream().map(Quoting::identifier).collect(joining(", "));
         return isNew()
-                ? "CREATE TABLE %s AS SELECT * FROM %s".formatted(name, rows.from())
-                : "INSERT INTO %s (%s) SELECT * FROM %s".formatted(name, columns, rows.from());
+                ? "CREATE TABLE %s AS SELECT %s FROM %s".formatted(name, columns, rows.from())
+                : "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(name, columns, columns, rows.from());
     }
 
     /** The type of a column that folders name. */
@@ -80,6 +82,7 @@ record TargetTable(String schema, String table, Map<String, String> types) {
         String type = TypeGuess.bestType(guesses, DateOrder.UNKNOWN);
         boolean plainDates =
                 type.equals("date") && values.stream().allMatch(value -> value.matches("\\d{4}-\\d\\d-\\d\\d"));
-        return plainDates || type.matches("boolean|bigint|double") ? type : "varchar";
+        boolean codes = values.stream().map(Slices::utf8Slice).anyMatch(Numerals::mayBeCode);
+        return plainDates || !codes && type.matches("boolean|bigint|double") ? type : "varchar";
     }
 }

@@ -2,46 +2,44 @@ package dev.weft.server.load;
 
 import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Utf8;
+import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
-import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.OutputFile;
 import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.text.ColumnGuess;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvSniffer;
-import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.CsvSurvey;
 import dev.weft.sql.io.load.text.FolderColumns;
 import dev.weft.sql.io.load.text.LineCutter;
 import dev.weft.sql.io.load.text.RecordCutter;
 import dev.weft.sql.io.load.text.TextPass;
 import dev.weft.sql.io.load.text.TypeGuess;
+import io.airlift.slice.Slices;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /** JSON files, or CSV files with the same header. Each is read once, so a pipe will do. The first decides how all are read. */
 final class TextFiles implements InputFiles {
+    private static final int NAMES_SHOWN_CHARACTERS = 200;
+
+    static final String IF_NO_HEADER = "; if the file has no header, name its columns with --columns";
+
     private final List<InputFile> files;
     private final TextOptions options;
     private final TextInput first;
@@ -51,24 +49,27 @@ final class TextFiles implements InputFiles {
 
     private final RecordCutter firstCutter;
     private final List<String> columns;
-    private DateOrder order;
+    private final Optional<CsvSurvey> survey;
+    private Conventions conventions;
 
     TextFiles(List<InputFile> files, TextInput first, TextOptions options, TargetTable target) {
         this.files = files;
         this.first = first;
         this.options = options;
-        order = options.dateOrder;
+        conventions = options.conventions();
         first.checkIsText();
-        dialect = options.delimiter == null && JsonLines.isJson(first)
+        dialect = options.delimiter == null
+                        && (JsonLines.isJson(first) || first.start().length == 0 && isNamedJson(first))
                 ? Optional.empty()
                 : Optional.of(sniff(first, options, target));
         firstCutter = cutter(first);
         columns = columnsOf(firstCutter, first.file());
+        survey = dialect.map(csv -> new CsvSurvey(columns.size(), csv, conventions));
     }
 
     @Override
     public List<String> columns() {
-        return columns;
+        return columns.stream().filter(name -> !isUnnamed(name)).toList();
     }
 
     @Override
@@ -81,6 +82,9 @@ final class TextFiles implements InputFiles {
                 if (!columnsOf(cutter, file).equals(columns)) {
                     throw new CommandException(file.name() + ", line 1: the header is not that of "
                             + first.file().name());
+                }
+                if (cutter instanceof CsvCutter csv) {
+                    csv.showTo(survey.orElseThrow()::add);
                 }
                 long reported = 0;
                 for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
@@ -99,114 +103,89 @@ final class TextFiles implements InputFiles {
             throws IOException, SQLException {
         List<String> notes = new ArrayList<>();
         SequencedMap<String, String> types = new LinkedHashMap<>();
+        List<String> unused = columns.stream()
+                .filter(name -> isUnnamed(name) && survey.orElseThrow().isEmpty(columns.indexOf(name)))
+                .limit(Math.max(0, columns.size() - 1))
+                .toList();
         if (target.isNew()) {
-            types.putAll(guessTypes(upload, statements, notes));
+            var guessed = new GuessedTypes(guess(upload, statements), conventions, name -> doubt(name, false));
+            conventions = conventions.in(guessed.order());
+            types.putAll(guessed.types());
+            noteOnHeader(guessed).ifPresent(notes::add);
+            notes.addAll(guessed.notes());
         } else {
+            target.checkHas(
+                    columns.stream().filter(name -> !unused.contains(name)).toList());
             (dialect.isPresent() ? columns : target.types().keySet())
-                    .forEach(name -> types.put(name, target.types().get(name)));
+                    .forEach(name -> types.put(name, target.types().getOrDefault(name, "varchar")));
+            types.forEach(this::checkIsBeyondDoubt);
         }
+        survey.ifPresent(seen -> notes.addAll(seen.notes()));
         folders().names().forEach(name -> types.computeIfAbsent(name, _ -> target.folderType(name, files)));
         if (options.badRowsMax > 0) {
             Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + ".bad-rows.jsonl"));
-            setAsideBadRows(table(TextPass.Result.BAD_ROWS, upload, types), file, statements, notes);
+            BadRows.setAside(
+                    table(TextPass.Result.BAD_ROWS, upload, types), options.badRowsMax, file, statements, notes);
         }
-        return new Rows(List.copyOf(types.keySet()), table(TextPass.Result.ROWS, upload, types), notes);
+        return new Rows(
+                types.keySet().stream().filter(name -> !unused.contains(name)).toList(),
+                table(TextPass.Result.ROWS, upload, types),
+                notes);
     }
 
     private FolderColumns folders() {
         return first.file().folderColumns(columns);
     }
 
-    private SequencedMap<String, String> guessTypes(UploadClient upload, StatementRunner statements, List<String> notes)
+    /** A spreadsheet may end each line with delimiters. The columns after those have neither names nor values. */
+    private boolean isUnnamed(String column) {
+        return firstCutter instanceof CsvCutter csv
+                && csv.header().get(columns.indexOf(column)).isBlank();
+    }
+
+    private Optional<CsvSurvey.Doubt> doubt(String column, boolean isDeclared) {
+        return survey.flatMap(seen -> seen.doubt(columns.indexOf(column), isDeclared));
+    }
+
+    private void checkIsBeyondDoubt(String column, String type) {
+        doubt(column, true).filter(_ -> GuessedTypes.isNumber(type)).ifPresent(doubt -> {
+            throw new CommandException("%s, column %s: '%s' %s"
+                    .formatted(doubt.value().place(), column, doubt.value().value(), doubt.why()));
+        });
+    }
+
+    /** A header is confirmed by words above values that are not text, unless one of its names is such a value itself. */
+    private Optional<String> noteOnHeader(GuessedTypes guessed) {
+        if (!(firstCutter instanceof CsvCutter csv) || options.header || !options.columns.isEmpty()) {
+            return Optional.empty();
+        }
+        if (!guessed.isAllText() && csv.header().stream().map(Slices::utf8Slice).noneMatch(TypeGuess::looksLikeValue)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The first line was taken for the header, with the names %s. If it is a row, drop the table and load again with --columns."
+                        .formatted(Ascii.truncate(String.join(", ", csv.header()), NAMES_SHOWN_CHARACTERS, "...")));
+    }
+
+    private SequencedMap<String, ColumnGuess> guess(UploadClient upload, StatementRunner statements)
             throws SQLException {
-        SequencedMap<String, Long> guesses = new LinkedHashMap<>();
-        columns.forEach(name -> guesses.put(name, TypeGuess.ALL));
+        SequencedMap<String, ColumnGuess> guesses = new LinkedHashMap<>();
+        columns.forEach(name -> guesses.put(name, ColumnGuess.UNSEEN));
         String from = table(TextPass.Result.GUESSES, upload, Maps.toMap(columns, _ -> "varchar"));
         statements.query(
                 "finding the columns' types",
-                "SELECT name, bitwise_and_agg(guesses) FROM " + from + " GROUP BY name ORDER BY min(position), name",
-                row -> guesses.put(row.getString(1), row.getLong(2)));
+                "SELECT name, guess FROM " + from + " ORDER BY position, name",
+                row -> guesses.merge(
+                        row.getString(1), Json.read(row.getString(2), ColumnGuess.class), ColumnGuess::and));
         if (guesses.isEmpty()) {
             throw new CommandException(first.file().name() + " has no keys to make columns of");
         }
-        if (order == DateOrder.UNKNOWN) {
-            order = TypeGuess.dateOrder(guesses.values());
-        }
-        SequencedMap<String, String> types = new LinkedHashMap<>();
-        guesses.forEach((name, fitting) -> {
-            types.put(name, TypeGuess.bestType(fitting, order));
-            if (TypeGuess.needsOrder(fitting) && order == DateOrder.UNKNOWN) {
-                notes.add(
-                        name
-                                + " was kept as text, because its dates do not show which part is the day. Say so with --date-order dmy or mdy.");
-            }
-        });
-        return types;
-    }
-
-    /** Writes the bad rows to a file before the others are loaded, so that no row is ever in neither place. */
-    private void setAsideBadRows(String from, Path file, StatementRunner statements, List<String> notes)
-            throws IOException, SQLException {
-        var count = new AtomicLong();
-        var lines = new AtomicLong();
-        var output = new OutputFile(file);
-        try (var out = new PrintWriter(output.open(), false, UTF_8)) {
-            String query = "SELECT * FROM " + from + " ORDER BY file, line LIMIT " + (options.badRowsMax + 1);
-            statements.query("looking for bad rows", query, row -> {
-                byte[] record = row.getBytes(4);
-                count.incrementAndGet();
-                // A record of several lines may be a row that was cut off inside its quotes, and the good rows that
-                // followed it.
-                long spanned = 1
-                        + IntStream.range(0, record.length)
-                                .filter(at -> record[at] == '\n')
-                                .count();
-                if (lines.addAndGet(spanned) > options.badRowsMax) {
-                    throw new CommandException("more than %d rows are bad%s, so nothing was loaded. One is %s"
-                            .formatted(
-                                    options.badRowsMax,
-                                    lines.get() > count.get() ? ", counting each line of a bad record" : "",
-                                    row.getString(3)));
-                }
-                Map<String, Object> entry = new LinkedHashMap<>();
-                entry.put("file", row.getString(1));
-                entry.put("line", row.getLong(2));
-                entry.put("problem", row.getString(3));
-                entry.put(
-                        Utf8.isWellFormed(record) ? "record" : "record_base64",
-                        Utf8.isWellFormed(record) ? new String(record, UTF_8) : record);
-                out.println(Json.write(entry));
-            });
-            if (out.checkError()) {
-                throw new CommandException("cannot write the bad rows to " + file + ", so nothing was loaded");
-            }
-        }
-        if (count.get() > 0) {
-            if (!output.isStream()) {
-                keepEarlier(output.target(), notes);
-            }
-            output.publish();
-            String extent = lines.get() > count.get() ? String.format(Locale.ROOT, " (%,d lines)", lines.get()) : "";
-            notes.add(String.format(Locale.ROOT, "Set aside %,d bad rows%s in %s.", count.get(), extent, file));
-        }
-    }
-
-    /** The rows that an earlier load set aside may be nowhere else. */
-    private static void keepEarlier(Path file, List<String> notes) throws IOException {
-        if (Files.isRegularFile(file) && Files.size(file) > 0) {
-            Path kept = IntStream.iterate(1, number -> number + 1)
-                    .mapToObj(number -> file.resolveSibling(file.getFileName() + "." + number))
-                    .filter(name -> !Files.exists(name, NOFOLLOW_LINKS))
-                    .findFirst()
-                    .orElseThrow();
-            DurableFiles.rename(file, kept);
-            notes.add("The bad rows of an earlier load are now in " + kept + ".");
-        }
+        return guesses;
     }
 
     private String table(TextPass.Result result, UploadClient upload, Map<String, String> types) {
         FolderColumns folders = result == TextPass.Result.GUESSES ? FolderColumns.NONE : folders();
-        var pass = new TextPass(result, dialect, order, options.badRowsMax > 0, folders);
+        var pass = new TextPass(result, dialect, conventions, options.badRowsMax > 0, folders);
         String fields = types.entrySet().stream()
                 .map(column -> identifier(column.getKey()) + " " + column.getValue())
                 .collect(joining(", ", ", DESCRIPTOR(", ")"));
@@ -215,20 +194,21 @@ final class TextFiles implements InputFiles {
     }
 
     private static CsvDialect sniff(TextInput input, TextOptions options, TargetTable target) {
-        if (options.delimiter == null && input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?")) {
+        if (options.delimiter == null && isNamedJson(input)) {
             throw new CommandException(
                     input.file().name() + " does not begin with a JSON object; each row must be one");
         }
-        var sniffer = new CsvSniffer(input.file().name(), input.start(), input.startIsAll());
-        char likeliest = Objects.requireNonNullElse(options.delimiter, ',');
-        if (options.columns.isEmpty() && sniffer.namesColumnsOf(target.types().keySet(), likeliest)) {
-            return new CsvDialect(likeliest, options.nullText);
-        }
-        char delimiter = options.delimiter != null ? options.delimiter : sniffer.delimiter();
+        var sniffer = new CsvSniffer(input.file().name(), input.start(), input.startIsAll(), options.quotes);
+        CsvDialect dialect = sniffer.dialect(Objects.requireNonNullElseGet(
+                options.delimiter, () -> sniffer.namesColumnsOf(target.types().keySet()) ? ',' : sniffer.delimiter()));
         if (!options.header && options.columns.isEmpty()) {
-            sniffer.checkHasHeader(delimiter);
+            sniffer.checkNamesColumns(dialect);
         }
-        return new CsvDialect(delimiter, options.nullText);
+        return dialect;
+    }
+
+    private static boolean isNamedJson(TextInput input) {
+        return input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?");
     }
 
     private RecordCutter cutter(TextInput input) {
@@ -244,6 +224,6 @@ final class TextFiles implements InputFiles {
     }
 
     private static List<String> columnsOf(RecordCutter cutter, InputFile file) {
-        return cutter instanceof CsvCutter csv ? ColumnNames.of(file.name(), csv.header()) : List.of();
+        return cutter instanceof CsvCutter csv ? ColumnNames.of(file.name(), csv.header(), IF_NO_HEADER) : List.of();
     }
 }

@@ -1,6 +1,9 @@
 package dev.weft.server.load;
 
+import dev.weft.sql.io.load.text.Conventions;
+import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.DecimalMark;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +14,24 @@ final class TextOptions {
     @Option(names = "--delimiter", paramLabel = "C", description = "Default: a comma, tab, semicolon or bar, as found.")
     Character delimiter;
 
-    @Option(names = "--null", paramLabel = "TEXT", description = "Also means NULL in CSV, such as NA.")
-    String nullText = "";
+    @Option(
+            names = "--quotes",
+            paramLabel = "doubled|backslash|none",
+            description = "How quotes stand inside quotes, or that no field is quoted.")
+    CsvDialect.Quotes quotes = CsvDialect.Quotes.UNKNOWN;
+
+    @Option(names = "--null", paramLabel = "TEXT", description = "Also means NULL, such as NA. May be repeated.")
+    List<String> nulls = List.of();
+
+    @Option(names = "--decimal-mark", paramLabel = "comma|point", description = "Reads 1.250,5 or 1,250.5 as a number.")
+    DecimalMark decimalMark = DecimalMark.UNKNOWN;
+
+    /**
+     * This admits padded and signed numbers, which is no gain in speed. It is off because a postal code or a telephone
+     * number would become another one. Turn it on when 007 really is seven. See journal/loading-files.md.
+     */
+    @Option(names = "--codes-as-numbers", description = "Reads 007, +47 and 1E5 as numbers.")
+    boolean codesAreNumbers;
 
     @Option(
             names = "--encoding",
@@ -41,12 +60,16 @@ final class TextOptions {
     Path badRowsFile;
 
     /**
-     * This admits a header that looks like data, which is no gain in speed. It is off because a file without a header
-     * would lose its first row. Turn it on when the names really are like 2025. See journal/loading-files.md.
+     * This admits a header that leaves most columns unnamed, which is no gain in speed. It is off because such a line is
+     * nearly always a title. Turn it on when it is not, or to be spared the note on the names. See journal/loading-files.md.
      */
-    @Option(names = "--header", description = "The first line names the columns, even if it looks like data.")
+    @Option(names = "--header", description = "Confirms that the first line names the columns.")
     boolean header;
 
     @Option(names = "--columns", paramLabel = "NAME", split = ",", description = "Names for CSV that has no header.")
     List<String> columns = List.of();
+
+    Conventions conventions() {
+        return new Conventions(dateOrder, decimalMark, nulls, codesAreNumbers);
+    }
 }

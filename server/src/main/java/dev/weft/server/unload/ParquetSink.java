@@ -23,10 +23,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalTime;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** Builds pages from the text of values, and writes them as Parquet. */
 final class ParquetSink implements RowSink {
@@ -34,10 +38,13 @@ final class ParquetSink implements RowSink {
     private final List<BiConsumer<Object, BlockBuilder>> columns;
     private final ParquetWriter writer;
     private final PageBuilder page;
+    private final Set<String> zonesLost = new LinkedHashSet<>();
 
     ParquetSink(OutputStream out, List<String> names, List<Type> resultTypes) {
         types = resultTypes.stream().map(ParquetOutput::writableType).toList();
-        columns = types.stream().map(ParquetSink::appender).toList();
+        columns = IntStream.range(0, types.size())
+                .mapToObj(column -> appender(names.get(column), types.get(column)))
+                .toList();
         writer = ParquetOutput.open(out, names, types);
         page = new PageBuilder(types);
     }
@@ -59,13 +66,21 @@ final class ParquetSink implements RowSink {
         writer.close();
     }
 
+    @Override
+    public Optional<String> note() {
+        return zonesLost.isEmpty()
+                ? Optional.empty()
+                : Optional.of("Parquet cannot keep time zones, so the same instants were written in UTC for: "
+                        + String.join(", ", zonesLost) + ". CSV and JSON Lines keep the zones.");
+    }
+
     private void flush() throws IOException {
         writer.write(page.build());
         page.reset();
     }
 
-    private static BiConsumer<Object, BlockBuilder> appender(Type type) {
-        BiConsumer<Object, BlockBuilder> present = valueAppender(type);
+    private BiConsumer<Object, BlockBuilder> appender(String column, Type type) {
+        BiConsumer<Object, BlockBuilder> present = valueAppender(column, type);
         return (value, out) -> {
             if (value == null) {
                 out.appendNull();
@@ -75,7 +90,7 @@ final class ParquetSink implements RowSink {
         };
     }
 
-    private static BiConsumer<Object, BlockBuilder> valueAppender(Type type) {
+    private BiConsumer<Object, BlockBuilder> valueAppender(String column, Type type) {
         List<Type> inner = switch (type) {
             case ArrayType array -> List.of(array.getElementType());
             case MapType map -> List.of(map.getKeyType(), map.getValueType());
@@ -83,7 +98,7 @@ final class ParquetSink implements RowSink {
             default -> List.of();
         };
         List<BiConsumer<Object, BlockBuilder>> parts =
-                inner.stream().map(ParquetSink::appender).toList();
+                inner.stream().map(part -> appender(column, part)).toList();
         return switch (type) {
             case ArrayType _ ->
                 (value, out) -> ((ArrayBlockBuilder) out)
@@ -109,15 +124,18 @@ final class ParquetSink implements RowSink {
             case TimeType _ ->
                 (value, out) ->
                         type.writeLong(out, LocalTime.parse((String) value).toNanoOfDay() * 1000);
-            default -> parsing(type);
+            default -> parsing(column, type);
         };
     }
 
-    private static BiConsumer<Object, BlockBuilder> parsing(Type type) {
+    private BiConsumer<Object, BlockBuilder> parsing(String column, Type type) {
         FieldParser parser = FieldParser.of(type, DateOrder.UNKNOWN);
         return (value, out) -> {
             if (type instanceof TimestampWithTimeZoneType) {
                 ResultTypes.checkIsOneInstant((String) value);
+                if (!((String) value).endsWith(" UTC")) {
+                    zonesLost.add(column);
+                }
             }
             try {
                 parser.parse(Slices.utf8Slice((String) value), out);

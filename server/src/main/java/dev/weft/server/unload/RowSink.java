@@ -2,6 +2,7 @@ package dev.weft.server.unload;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Writes rows in one format, holding only a bounded number of them. */
 sealed interface RowSink permits ParquetSink, TextSink {
@@ -9,4 +10,9 @@ sealed interface RowSink permits ParquetSink, TextSink {
 
     /** Completes the file, and closes its stream. */
     void finish() throws IOException;
+
+    /** What the file could not keep of the rows that were written. */
+    default Optional<String> note() {
+        return Optional.empty();
+    }
 }

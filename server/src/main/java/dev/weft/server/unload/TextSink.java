@@ -1,6 +1,7 @@
 package dev.weft.server.unload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Utf8;
@@ -8,7 +9,11 @@ import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.shell.OutputFormat;
 import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.text.Conventions;
+import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.ValueSyntax;
+import io.airlift.slice.Slices;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
@@ -29,6 +34,7 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +54,9 @@ final class TextSink implements RowSink {
         this.types = types;
         this.csv = csv;
         if (csv) {
-            out.write(OutputFormat.csvLine(names) + "\n");
+            out.write(names.stream()
+                    .map(name -> name.matches("\\w+") ? name : quoted(name))
+                    .collect(joining(",", "", "\n")));
         }
     }
 
@@ -81,7 +89,32 @@ final class TextSink implements RowSink {
                     "a row holds the names of its columns, and would be read back as a second header;"
                             + " unload to JSON Lines or Parquet, or rename a column in a --query");
         }
-        return OutputFormat.csvLine(fields);
+        String line = fields.stream().map(TextSink::csvField).collect(joining(","));
+        return seemsToJoinRows(line)
+                ? fields.stream()
+                        .map(field -> field == null ? "" : quoted(field.toString()))
+                        .collect(joining(","))
+                : line;
+    }
+
+    /** Without quotes, a load would ask whether a text such as NA means NULL. */
+    private static String csvField(Object value) {
+        return value instanceof String text && Conventions.mayMeanNull(Slices.utf8Slice(text))
+                ? quoted(text)
+                : OutputFormat.csvLine(Collections.singletonList(value));
+    }
+
+    private static boolean seemsToJoinRows(String line) {
+        if (line.indexOf('\n') < 0 && line.indexOf('\r') < 0) {
+            return false;
+        }
+        byte[] bytes = line.getBytes(UTF_8);
+        var record = new CsvRecords("", 1, bytes, bytes.length, true, new CsvDialect(','));
+        return record.next() && record.joinsRows();
+    }
+
+    private static String quoted(String text) {
+        return '"' + text.replace("\"", "\"\"") + '"';
     }
 
     private static Object csvText(Type type, Object result) {

@@ -95,6 +95,8 @@ public final class UnloadCommand implements Callable<Integer> {
                 }
             }
             sink.finish();
+            bar.close();
+            sink.note().ifPresent(System.err::println);
             return rows;
         }
     }

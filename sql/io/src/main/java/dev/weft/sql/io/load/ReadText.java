@@ -5,6 +5,7 @@ import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.io.load.text.ColumnGuess;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.CsvRows;
 import dev.weft.sql.io.load.text.FieldParser;
@@ -43,7 +44,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
     public record Handle(String upload, String user, String pass, List<String> names, List<Type> types)
             implements ConnectorTableFunctionHandle {}
 
-    private static final List<Type> GUESS_TYPES = List.of(VARCHAR, BIGINT, BIGINT);
+    private static final List<Type> GUESS_TYPES = List.of(VARCHAR, BIGINT, VARCHAR);
     private static final List<Type> BAD_ROW_TYPES = List.of(VARCHAR, BIGINT, VARCHAR, VARBINARY);
 
     ReadText(Store store, Uploads uploads) {
@@ -71,7 +72,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
                 columns.stream().map(field -> field.getName().orElseThrow()).toList(),
                 columns.stream().flatMap(field -> field.getType().stream()).toList());
         Descriptor result = switch (Json.read(handle.pass(), TextPass.class).result()) {
-            case GUESSES -> Descriptor.descriptor(List.of("name", "position", "guesses"), GUESS_TYPES);
+            case GUESSES -> Descriptor.descriptor(List.of("name", "position", "guess"), GUESS_TYPES);
             case BAD_ROWS -> Descriptor.descriptor(List.of("file", "line", "problem", "record"), BAD_ROW_TYPES);
             case ROWS -> Descriptor.descriptor(handle.names(), handle.types());
         };
@@ -108,8 +109,8 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
                         new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, dialect),
                         names.subList(0, names.size() - folders.size())))
                 .orElseGet(() -> new JsonRows(file.name(), piece.start(), bytes, names, jsonColumns(handle)));
-        TextRows rows = folders.isEmpty() ? own : new FolderRows(own, file.name(), names, folders);
-        var reader = new TextReader(rows, pass.order(), pass.skipsBadRows());
+        TextRows rows = folders.isEmpty() ? own : new FolderRows(own, names, folders);
+        var reader = new TextReader(rows, pass.conventions(), pass.skipsBadRows());
         return switch (pass.result()) {
             case GUESSES -> () -> guesses(reader.guessTypes(), piece.start());
             case BAD_ROWS ->
@@ -134,9 +135,10 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
     }
 
     /** Positions put the columns in the order in which they first appear. Returns null once the piece has been read. */
-    private static Page guesses(SequencedMap<String, Long> guesses, long firstLine) {
+    private static Page guesses(SequencedMap<String, ColumnGuess> guesses, long firstLine) {
         List<List<Object>> rows = new ArrayList<>();
-        guesses.forEach((name, types) -> rows.add(List.of(name, firstLine * JsonRows.KEYS_MAX + rows.size(), types)));
+        guesses.forEach((name, guess) ->
+                rows.add(List.of(name, firstLine * JsonRows.KEYS_MAX + rows.size(), Json.write(guess))));
         return rows.isEmpty() ? null : ResultRows.toPage(GUESS_TYPES, rows);
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.sql.io.load.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.airlift.slice.Slice;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,16 +9,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
 
 /** Cuts a stream into its header and pieces of whole records, holding one piece at a time. */
 public final class CsvCutter implements RecordCutter {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    private static final int PREAMBLE_BYTES_MAX = 1 << 12;
 
     private final String file;
     private final InputStream input;
     private final CsvDialect dialect;
     private final byte[] buffer;
     private final List<String> header = new ArrayList<>();
+    private Consumer<CsvRecords> observer = _ -> {};
     private int filled;
     private long line = 1;
 
@@ -37,8 +44,21 @@ public final class CsvCutter implements RecordCutter {
             filled = 0;
         }
         header.addAll(columns);
+        skipPreamble(columns.isEmpty());
         if (columns.isEmpty()) {
             readHeader();
+        }
+    }
+
+    /** Passes over Excel's line that names the delimiter, and over blank lines before a header. */
+    private void skipPreamble(boolean hasHeader) throws IOException {
+        filled += input.readNBytes(buffer, filled, buffer.length - filled);
+        Matcher preamble = (hasHeader ? CsvSniffer.BEFORE_HEADER : CsvSniffer.BEFORE_ROWS)
+                .matcher(new String(buffer, 0, Math.min(filled, PREAMBLE_BYTES_MAX), ISO_8859_1));
+        if (preamble.lookingAt()) {
+            line += preamble.group().lines().count();
+            filled -= preamble.end();
+            System.arraycopy(buffer, preamble.end(), buffer, 0, filled);
         }
     }
 
@@ -62,6 +82,11 @@ public final class CsvCutter implements RecordCutter {
         return List.copyOf(header);
     }
 
+    /** Shows each record that is cut from now on to an observer. */
+    public void showTo(Consumer<CsvRecords> observer) {
+        this.observer = observer;
+    }
+
     @Override
     public Optional<Cut> next() throws IOException {
         CsvRecords records = fillAndFindFirst();
@@ -69,7 +94,8 @@ public final class CsvCutter implements RecordCutter {
             return Optional.empty();
         }
         do {
-            records.checkEndIsCertain();
+            records.checkEndIsCertain(header.size());
+            observer.accept(records);
         } while (records.next());
         var cut = new Cut(line, Arrays.copyOf(buffer, records.position()));
         consume(records);

@@ -10,13 +10,16 @@ import java.util.Arrays;
  */
 public final class CsvRecords {
     private static final int FIELDS_MAX = 100_000;
+    private static final String OTHER_QUOTES =
+            "; if the file quotes in another way, add --quotes none or --quotes backslash";
 
     private final String file;
     private final byte[] bytes;
     private final int length;
     private final boolean endsFile;
     private final byte delimiter;
-    private final Slice nullText;
+    private final CsvDialect dialect;
+    private final byte escape;
 
     private int position;
     private long nextLine;
@@ -26,6 +29,7 @@ public final class CsvRecords {
     private int[] ends = new int[16];
     private int lineBreaks;
     private int recordStart;
+    private int recordEnd;
     private TextException flaw;
     private boolean endsInDoubt;
 
@@ -37,7 +41,8 @@ public final class CsvRecords {
         this.length = length;
         this.endsFile = endsFile;
         this.delimiter = (byte) dialect.delimiter();
-        this.nullText = Slices.utf8Slice(dialect.nullText());
+        this.dialect = dialect;
+        escape = (byte) (dialect.quotes() == CsvDialect.Quotes.BACKSLASH ? '\\' : '"');
     }
 
     public boolean next() {
@@ -51,18 +56,22 @@ public final class CsvRecords {
         flaw = null;
         endsInDoubt = false;
         for (int start = position; ; ) {
-            int end = start < length && bytes[start] == '"' ? endOfQuoted(start) : endOfPlain(start);
-            if (end == length && !endsFile) {
+            int end = isQuote(start) ? endOfQuoted(start) : endOfPlain(start);
+            // A line feed may yet follow a carriage return.
+            if (!endsFile && (end == length || end == length - 1 && bytes[end] == '\r')) {
                 return false;
             }
-            boolean last = end == length || bytes[end] == '\n';
-            addField(start, last && end > start && bytes[end - 1] == '\r' ? end - 1 : end);
-            if (last) {
-                position = Math.min(length, end + 1);
+            addField(start, end);
+            if (end == length || bytes[end] != delimiter) {
+                recordEnd = end;
+                position = Math.min(length, end + (isReturnAndFeed(end) ? 2 : 1));
                 nextLine += lineBreaks + 1;
                 return true;
             }
             start = end + 1;
+            while (dialect.padded() && start < length && bytes[start] == ' ') {
+                start++;
+            }
         }
     }
 
@@ -80,8 +89,12 @@ public final class CsvRecords {
         return fields;
     }
 
+    boolean isWellFormed() {
+        return flaw == null;
+    }
+
     /**
-     * Refuses the current record if it has a misplaced quote or line end. Such a record is still found as a whole, so
+     * Refuses the current record if it has a misplaced quote. Such a record is still found as a whole, so
      * that it can be set aside.
      */
     void checkIsWellFormed() {
@@ -94,41 +107,84 @@ public final class CsvRecords {
      * Refuses the whole file if a quote of the current record was closed, lines later, by one that more likely opens a field. The lines
      * between may be good rows, and those that follow may be the inside of that field.
      */
-    void checkEndIsCertain() {
+    void checkEndIsCertain(int width) {
         if (endsInDoubt) {
             throw new TextException(
-                    file + ", line " + line,
+                    place(),
                     "a quote seems to be left open, since the record runs on to line " + (line + lineBreaks)
-                            + ", where text follows the closing quote; mend it, as such a record cannot be set aside");
+                            + ", where text follows the closing quote; mend it, as such a record cannot be set aside"
+                            + OTHER_QUOTES);
         }
+        if (fields == width && joinsRows()) {
+            throw new TextException(
+                    place(),
+                    "a quote in '%s' joins the lines up to %d into one row, though each looks like a row of its own; add --quotes none if they are, or --quotes doubled if not"
+                            .formatted(
+                                    Sighting.shortened(text())
+                                            .lines()
+                                            .findFirst()
+                                            .orElse(""),
+                                    line + lineBreaks));
+        }
+    }
+
+    /** Whether the current record would be refused, because its lines seem to be rows that stray quotes have joined. */
+    public boolean joinsRows() {
+        return lineBreaks > 0
+                && dialect.quotes() == CsvDialect.Quotes.UNKNOWN
+                && StrayQuotes.joinRows(text().toStringUtf8(), fields, dialect.delimiter());
     }
 
     long line() {
         return line;
     }
 
-    /** The whole record, without the line feed that ends it. */
+    boolean spansLines() {
+        return lineBreaks > 0;
+    }
+
+    String file() {
+        return file;
+    }
+
+    String place() {
+        return file + ", line " + line;
+    }
+
+    Sighting sighting(Slice value) {
+        return Sighting.of(file, line, value);
+    }
+
+    /** The whole record, without its line end. */
     Slice text() {
-        return Slices.wrappedBuffer(bytes, recordStart, position - recordStart - (bytes[position - 1] == '\n' ? 1 : 0));
+        return Slices.wrappedBuffer(bytes, recordStart, recordEnd - recordStart);
     }
 
+    /** Whether the record is an empty line, or one of spaces. */
     boolean isBlank() {
-        return fields == 1 && starts[0] == ends[0];
+        return fields == 1 && ValueSyntax.trim(text()).length() == 0;
     }
 
-    /** A field of the current record without its quotes, or null for NULL. */
+    boolean hasOnlyEmptyFields() {
+        return recordEnd - recordStart == fields - 1;
+    }
+
+    boolean isQuoted(int index) {
+        return ends[index] > starts[index] && isQuote(starts[index]);
+    }
+
+    /** A field of the current record without its quotes, or null if it has neither text nor quotes. */
     public Slice field(int index) {
         int start = starts[index];
         int size = ends[index] - start;
         if (size == 0) {
             return null;
         }
-        if (bytes[start] != '"') {
-            Slice text = Slices.wrappedBuffer(bytes, start, size);
-            return text.equals(nullText) ? null : text;
+        if (!isQuote(start)) {
+            return Slices.wrappedBuffer(bytes, start, size);
         }
         Slice inside = Slices.wrappedBuffer(bytes, start + 1, size - 2);
-        return inside.indexOfByte('"') < 0 ? inside : undouble(inside);
+        return inside.indexOfByte(escape) < 0 ? inside : unescaped(start + 1, start + size - 1);
     }
 
     TextException fault(String column, String problem) {
@@ -141,12 +197,22 @@ public final class CsvRecords {
         }
     }
 
+    private boolean isQuote(int at) {
+        return at < length && bytes[at] == '"' && dialect.quotes() != CsvDialect.Quotes.NONE;
+    }
+
+    private boolean isReturnAndFeed(int at) {
+        return at + 1 < length && bytes[at] == '\r' && bytes[at + 1] == '\n';
+    }
+
+    /** Whether the byte, inside quotes, only makes text of the next one. */
+    private boolean isEscape(int at) {
+        return bytes[at] == escape && at + 1 < length && (bytes[at + 1] == '"' || bytes[at + 1] == escape);
+    }
+
     private int endOfPlain(int start) {
         int at = start;
-        while (at < length && bytes[at] != delimiter && bytes[at] != '\n') {
-            if (bytes[at] == '\r' && at + 1 < length && bytes[at + 1] != '\n') {
-                noteFlaw("a carriage return outside quotes has no line feed after it");
-            }
+        while (at < length && bytes[at] != delimiter && bytes[at] != '\n' && bytes[at] != '\r') {
             at++;
         }
         return at;
@@ -154,28 +220,26 @@ public final class CsvRecords {
 
     private int endOfQuoted(int start) {
         for (int at = start + 1; at < length; at++) {
-            if (bytes[at] == '\n') {
+            if (bytes[at] == '\n' || bytes[at] == '\r' && !isReturnAndFeed(at)) {
                 lineBreaks++;
-            } else if (bytes[at] == '"') {
-                if (at + 1 == length || bytes[at + 1] != '"') {
-                    return checkNothingFollows(at + 1);
-                }
+            } else if (isEscape(at)) {
                 at++;
+            } else if (bytes[at] == '"') {
+                return checkNothingFollows(at + 1);
             }
         }
         if (endsFile) {
             // Such a record swallows the rest of the file. The client refuses it, so it is never set aside.
             position = length;
-            throw fault(String.valueOf(fields + 1), "the quote is never closed");
+            throw fault(String.valueOf(fields + 1), "the quote is never closed" + OTHER_QUOTES);
         }
         return length;
     }
 
     private int checkNothingFollows(int afterQuote) {
         int end = endOfPlain(afterQuote);
-        boolean lineEnd = end == afterQuote + 1 && bytes[afterQuote] == '\r' && (end == length || bytes[end] == '\n');
-        if (end != afterQuote && !lineEnd) {
-            noteFlaw("text follows the closing quote");
+        if (end != afterQuote) {
+            noteFlaw("text follows the closing quote" + OTHER_QUOTES);
             endsInDoubt |= lineBreaks > 0;
         }
         return end;
@@ -194,14 +258,12 @@ public final class CsvRecords {
         ends[fields++] = end;
     }
 
-    private static Slice undouble(Slice quoted) {
-        var plain = new byte[quoted.length()];
+    private Slice unescaped(int start, int end) {
+        var plain = new byte[end - start];
         int size = 0;
-        for (int at = 0; at < quoted.length(); at++) {
-            plain[size++] = quoted.getByte(at);
-            if (quoted.getByte(at) == '"') {
-                at++;
-            }
+        for (int at = start; at < end; at++) {
+            at += isEscape(at) ? 1 : 0;
+            plain[size++] = bytes[at];
         }
         return Slices.wrappedBuffer(plain, 0, size);
     }

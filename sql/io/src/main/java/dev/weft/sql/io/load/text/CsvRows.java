@@ -19,7 +19,8 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
             if (!records.isBlank()) {
                 throw fault(
                         Math.min(records.fields(), names.size()),
-                        "the header has " + names.size() + " fields, but this record has " + records.fields());
+                        "the header has " + names.size() + " fields, but this record has " + records.fields()
+                                + likelyCause());
             }
         }
         return false;
@@ -36,8 +37,13 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
     }
 
     @Override
-    public long possibleTypes(int column) {
-        return TypeGuess.ALL;
+    public Form form(int column) {
+        return records.isQuoted(column) ? Form.QUOTED : Form.BARE;
+    }
+
+    @Override
+    public String file() {
+        return records.file();
     }
 
     @Override
@@ -53,6 +59,13 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
     @Override
     public TextException fault(int column, String problem) {
         return records.fault((column + 1) + (column < names.size() ? " (" + names.get(column) + ")" : ""), problem);
+    }
+
+    private String likelyCause() {
+        if (records.spansLines()) {
+            return "; its quotes join several lines, so add --quotes none if they are text";
+        }
+        return names.size() == 1 ? "; if the first line is a title, leave it out" : "";
     }
 
     /**

@@ -1,17 +1,17 @@
 package dev.weft.sql.io.load.text;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Decides from the start of a file how to read it as CSV. Nearly any text is valid CSV with one column, so a file is
@@ -21,45 +21,57 @@ public final class CsvSniffer {
     private static final String DELIMITERS = ",\t;|\u0001";
     private static final int RECORDS_MAX = 200;
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}\\p{M}\\p{N}_.%()/ -]*");
-    private static final Pattern OTHER_QUOTING = Pattern.compile("\\s*'.*'\\s*|\\s+\".*\"\\s*");
+    private static final Pattern SINGLE_QUOTES = Pattern.compile("'[^'\\r\\n]*+'[,\\t;|] *+'");
     private static final Pattern MARKUP = Pattern.compile("\\s*(<[?!a-zA-Z]|\\{\\s*[\"'}]|\\[\\s*[\\[\\]{\"'\\d-])");
 
-    /** The forms of text that name one thing: an address for mail or on the web, a UUID or a hash, and a code such as INV-0042. */
-    private static final List<Predicate<String>> IDENTIFIERS = Stream.of(
-                    "[^@\\s]++@[^@\\s.]++\\.[^@\\s]++",
-                    "[a-z][a-z0-9]*+://\\S++",
-                    "[-\\p{XDigit}]{32,}+",
-                    "\\p{Lu}++[-_]?\\d{3,}+")
-            .map(form -> Pattern.compile(form).asMatchPredicate())
-            .toList();
+    /** A first line of commas between bare words and quoted names, which is how an unload writes it, has no other reading. */
+    private static final Pattern COMMAS =
+            Pattern.compile("(?:(?:\\w++|(?:\"[^\"]*+\")++)(?:,|(?=[\\r\\n]|\\z)))++(?:[\\r\\n]|\\z)");
+
+    /** Excel's line that names the delimiter. */
+    static final Pattern BEFORE_ROWS = Pattern.compile("(?i)sep=([^\\r\\n\"])(?:\\r\\n?|\\n)");
+
+    static final Pattern BEFORE_HEADER = Pattern.compile("(?:" + BEFORE_ROWS + ")?(?: *+(?:\\r\\n?|\\n))*+");
 
     private final String file;
+    private final Optional<Character> declared;
+    private final String text;
     private final byte[] start;
     private final boolean isWholeFile;
+    private final CsvDialect.Quotes quotes;
 
     /** @param start the first bytes of the text, in UTF-8 and without a byte order mark */
-    public CsvSniffer(String file, byte[] start, boolean isWholeFile) {
+    public CsvSniffer(String file, byte[] start, boolean isWholeFile, CsvDialect.Quotes quotes) {
         this.file = file;
-        this.start = start;
         this.isWholeFile = isWholeFile;
+        this.quotes = quotes;
+        Matcher preamble = BEFORE_HEADER.matcher(new String(start, UTF_8));
+        checkState(preamble.lookingAt());
+        declared = Optional.ofNullable(preamble.group(1)).map(delimiter -> delimiter.charAt(0));
+        text = preamble.replaceFirst("");
+        this.start = text.getBytes(UTF_8);
     }
 
-    /** Whether the first line consists of a table's column names, which shows both that it is a header and what its delimiter is. */
-    public boolean namesColumnsOf(Set<String> table, char delimiter) {
-        List<List<String>> records = records(delimiter);
-        // With one column, a value that equals the name may be the header of a second file that was joined to the
-        // first.
-        return !records.isEmpty()
-                && !(width(records) == 1 && recurs(records, 0))
+    /** Whether the first line, split at commas, consists of a table's column names. */
+    public boolean namesColumnsOf(Set<String> table) {
+        List<List<String>> records = records(',');
+        return declared.isEmpty()
+                && !records.isEmpty()
                 && records.getFirst().stream()
                         .allMatch(name -> table.contains(name.strip().toLowerCase(Locale.ROOT)));
     }
 
-    /** The one usual delimiter that splits the first line, or that splits all first lines alike. */
+    /** The delimiter that the file declares, or the one usual delimiter that splits its first line, or all its first lines alike. */
     public char delimiter() {
-        if (MARKUP.matcher(new String(start, UTF_8)).lookingAt()) {
+        if (declared.isPresent() || COMMAS.matcher(text).lookingAt()) {
+            return declared.orElse(',');
+        }
+        if (MARKUP.matcher(text).lookingAt()) {
             throw refusal(
                     "it looks like JSON or XML that holds no rows; if it is CSV, name its delimiter with --delimiter");
+        }
+        if (text.startsWith("```")) {
+            throw refusal("it begins with a code fence of Markdown; leave out its first and last lines");
         }
         List<Character> splitting = DELIMITERS
                 .chars()
@@ -81,50 +93,56 @@ public final class CsvSniffer {
         return candidates.getFirst();
     }
 
-    /** Refuses a first line that seems to hold data, since taking it for the header would lose a row. */
-    public void checkHasHeader(char delimiter) {
-        List<List<String>> records = records(delimiter);
-        for (int column = 0; column < width(records); column++) {
-            String name = records.getFirst().get(column);
-            if (name.startsWith("# ")
-                    || name.isBlank()
-                            && column > 0
-                            && (column < width(records) - 1
-                                    || records.getFirst().getFirst().isBlank())) {
-                throw refusal(
-                        "its first line looks like a title or a comment, but must name the columns; remove it, or add --header if it does");
-            }
-            if (OTHER_QUOTING.matcher(name).matches()) {
-                throw refusal("the name " + name.strip() + " is not quoted as CSV is, with a double quote right after"
-                        + " the delimiter; add --header to keep such quotes as text");
-            }
-            if (!name.isBlank()
-                    && (TypeGuess.looksLikeValue(Slices.utf8Slice(name))
-                            || recurs(records, column)
-                            || isOneOfIdentifiers(records, column))) {
-                throw refusal("'" + name + "' looks like a value, but the first line must name the columns;"
-                        + " add --header if it does, or name them with --columns");
-            }
+    /** Backslashes are taken for escapes only where the usual reading fails and that one does not. */
+    public CsvDialect dialect(char delimiter) {
+        var usual = new CsvDialect(delimiter, quotes, isPadded(delimiter));
+        var escaped = new CsvDialect(delimiter, CsvDialect.Quotes.BACKSLASH, usual.padded());
+        return quotes == CsvDialect.Quotes.UNKNOWN && text.contains("\\\"") && !isSound(usual) && isSound(escaped)
+                ? escaped
+                : usual;
+    }
+
+    /** Refuses a first line that cannot be the header, since it names few of the columns that have values. */
+    public void checkNamesColumns(CsvDialect dialect) {
+        if (SINGLE_QUOTES.matcher(text).lookingAt()) {
+            throw refusal("its names are in single quotes, but CSV has double ones; add --header to keep them as text");
+        }
+        List<List<String>> records = records(dialect);
+        long unnamed = IntStream.range(0, width(records))
+                .filter(column -> records.getFirst().get(column).isBlank()
+                        && records.stream()
+                                .anyMatch(row ->
+                                        column < row.size() && !row.get(column).isBlank()))
+                .count();
+        if (2 * unnamed > width(records)) {
+            throw refusal(
+                    "its first line looks like a title, but must name the columns; leave it out, or add --header if it does");
         }
     }
 
-    /** Whether a name in the first line is also a value of its column, in a record that is not that line again. */
-    private static boolean recurs(List<List<String>> records, int column) {
-        List<String> header = records.getFirst();
-        return records.stream()
-                .skip(1)
-                .filter(record -> record.size() == header.size() && (header.size() == 1 || !record.equals(header)))
-                .anyMatch(record -> record.get(column).equals(header.get(column)));
+    /** Whether a space follows each delimiter of the first line. */
+    private boolean isPadded(char delimiter) {
+        String first = text.lines().findFirst().orElse("");
+        String outsideQuotes = first.replaceAll("\"[^\"]*+(?:\"|$)", "x");
+        return delimiter != ' '
+                && outsideQuotes.indexOf(delimiter) >= 0
+                && outsideQuotes.replace(delimiter + " ", "").indexOf(delimiter) < 0;
     }
 
-    /** Whether a name in the first line is an identifier of the same form as a value below it. */
-    private static boolean isOneOfIdentifiers(List<List<String>> records, int column) {
-        List<String> header = records.getFirst();
-        return IDENTIFIERS.stream()
-                .filter(form -> form.test(header.get(column)))
-                .anyMatch(form -> records.stream()
-                        .skip(1)
-                        .anyMatch(record -> record.size() == header.size() && form.test(record.get(column))));
+    /** Whether all records of the start are well formed, and equally wide. */
+    private boolean isSound(CsvDialect dialect) {
+        var scanner = new CsvRecords(file, 1, start, start.length, isWholeFile, dialect);
+        try {
+            for (int width = 0; scanner.next(); ) {
+                width = width == 0 ? scanner.fields() : width;
+                if (!scanner.isWellFormed() || scanner.fields() != width && !scanner.isBlank()) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (TextException _) {
+            return false;
+        }
     }
 
     private void checkIsOneColumn() {
@@ -139,8 +157,9 @@ public final class CsvSniffer {
                 && records.stream()
                         .allMatch(record -> record.getFirst().isBlank() || words(record.getFirst()) >= words);
         if (spaced || !PLAIN_NAME.matcher(name).matches()) {
-            throw refusal("no comma, tab, semicolon or bar splits its first line; name the delimiter with"
-                    + " --delimiter, or give --delimiter , if the file has one column");
+            throw refusal(
+                    "no comma, tab, semicolon or bar splits its first line; name the delimiter with"
+                            + " --delimiter, give --delimiter , if the file has one column, or leave that line out if it is a title");
         }
     }
 
@@ -150,7 +169,11 @@ public final class CsvSniffer {
 
     /** The first records, as far as this delimiter can read them. */
     private List<List<String>> records(char delimiter) {
-        var scanner = new CsvRecords(file, 1, start, start.length, isWholeFile, new CsvDialect(delimiter, ""));
+        return records(dialect(delimiter));
+    }
+
+    private List<List<String>> records(CsvDialect dialect) {
+        var scanner = new CsvRecords(file, 1, start, start.length, isWholeFile, dialect);
         List<List<String>> records = new ArrayList<>();
         try {
             while (records.size() < RECORDS_MAX && scanner.next()) {
@@ -174,7 +197,9 @@ public final class CsvSniffer {
     }
 
     private static boolean isRectangular(List<List<String>> records) {
-        return records.stream().allMatch(record -> record.size() == width(records) || record.equals(List.of("")));
+        return records.stream()
+                .allMatch(record -> record.size() == width(records)
+                        || record.size() == 1 && record.getFirst().isBlank());
     }
 
     private TextException refusal(String problem) {

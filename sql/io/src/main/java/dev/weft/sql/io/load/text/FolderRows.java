@@ -11,50 +11,54 @@ import java.util.Map;
  * @param names the file's own columns, and after them any that only folders name
  * @param values by column; a value may be null
  */
-public record FolderRows(TextRows file, String fileName, List<String> names, Map<String, String> values)
-        implements TextRows {
+public record FolderRows(TextRows own, List<String> names, Map<String, String> values) implements TextRows {
     @Override
     public boolean next() {
-        return file.next();
+        return own.next();
     }
 
     @Override
     public boolean has(int column) {
-        return file.has(column) || isFromFolder(column);
+        return own.has(column) || isFromFolder(column);
     }
 
     @Override
     public Slice field(int column) {
-        if (file.has(column)) {
-            return file.field(column);
+        if (own.has(column)) {
+            return own.field(column);
         }
         String value = values.get(names.get(column));
         return value == null ? null : Slices.utf8Slice(value);
     }
 
     @Override
-    public long possibleTypes(int column) {
-        return file.possibleTypes(column);
+    public Form form(int column) {
+        return own.has(column) ? own.form(column) : Form.FOLDER;
+    }
+
+    @Override
+    public String file() {
+        return own.file();
     }
 
     @Override
     public long line() {
-        return file.line();
+        return own.line();
     }
 
     @Override
     public Slice record() {
-        return file.record();
+        return own.record();
     }
 
     @Override
     public TextException fault(int column, String problem) {
         return isFromFolder(column)
-                ? TextException.ofFolder(fileName, names.get(column), problem)
-                : file.fault(column, problem);
+                ? TextException.ofFolder(own.file(), names.get(column), problem)
+                : own.fault(column, problem);
     }
 
     private boolean isFromFolder(int column) {
-        return !file.has(column) && values.containsKey(names.get(column));
+        return !own.has(column) && values.containsKey(names.get(column));
     }
 }

@@ -99,8 +99,13 @@ public final class JsonRows implements TextRows {
     }
 
     @Override
-    public long possibleTypes(int column) {
-        return strings.get(column) ? TypeGuess.OF_STRINGS : TypeGuess.ALL;
+    public Form form(int column) {
+        return strings.get(column) ? Form.JSON_STRING : Form.JSON_VALUE;
+    }
+
+    @Override
+    public String file() {
+        return file;
     }
 
     @Override

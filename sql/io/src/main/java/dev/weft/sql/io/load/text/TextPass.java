@@ -8,9 +8,9 @@ import java.util.Optional;
  * @param csv empty for JSON Lines
  */
 public record TextPass(
-        Result result, Optional<CsvDialect> csv, DateOrder order, boolean skipsBadRows, FolderColumns folders) {
+        Result result, Optional<CsvDialect> csv, Conventions conventions, boolean skipsBadRows, FolderColumns folders) {
     public enum Result {
-        /** For each piece and column: {@code name}, {@code position} and the {@code guesses} at its type. */
+        /** For each piece and column: {@code name}, {@code position} and a {@link ColumnGuess} as JSON, {@code guess}. */
         GUESSES,
         /** For each record that cannot be loaded: {@code file}, {@code line}, {@code problem} and {@code record}. */
         BAD_ROWS,

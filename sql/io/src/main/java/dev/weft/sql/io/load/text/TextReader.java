@@ -1,12 +1,22 @@
 package dev.weft.sql.io.load.text;
 
-import com.google.common.base.Ascii;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.CharType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.NumberType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.SmallintType;
+import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
-import java.util.Arrays;
+import io.trino.spi.type.VarbinaryType;
+import io.trino.spi.type.VarcharType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -17,18 +27,19 @@ import java.util.function.IntFunction;
 public final class TextReader {
     static final String NOT_TEXT = "the text is not valid UTF-8; name the file's encoding with --encoding";
 
-    private static final int QUOTED_CHARACTERS_MAX = 60;
+    static final String MAY_BE_CODE =
+            "may be a code, which a number would change; load it into a varchar, or add --codes-as-numbers";
 
     /** A record that cannot be loaded. The problem names its file and line. */
     public record BadRow(long line, String problem, Slice record) {}
 
     private final TextRows rows;
-    private final DateOrder order;
+    private final Conventions conventions;
     private final boolean skipsBadRows;
 
-    public TextReader(TextRows rows, DateOrder order, boolean skipsBadRows) {
+    public TextReader(TextRows rows, Conventions conventions, boolean skipsBadRows) {
         this.rows = rows;
-        this.order = order;
+        this.conventions = conventions;
         this.skipsBadRows = skipsBadRows;
     }
 
@@ -60,36 +71,31 @@ public final class TextReader {
         return problem.map(e -> new BadRow(rows.line(), e.getMessage(), rows.record()));
     }
 
-    /** Reads all rows, and returns each column's set of {@link TypeGuess}es. */
-    public SequencedMap<String, Long> guessTypes() {
-        var guesses = new long[0];
+    /** Reads all rows, and returns what they say about each column's type. */
+    public SequencedMap<String, ColumnGuess> guessTypes() {
+        List<ColumnGuess.Builder> guesses = new ArrayList<>();
         while (nextRow()) {
-            guesses = grown(guesses);
-            for (int column = 0; column < guesses.length; column++) {
+            for (int column = 0; column < rows.names().size(); column++) {
+                if (column == guesses.size()) {
+                    guesses.add(new ColumnGuess.Builder(rows.file(), conventions));
+                }
                 Slice text = rows.field(column);
                 if (text != null) {
-                    guesses[column] = TypeGuess.narrow(guesses[column] & rows.possibleTypes(column), text);
+                    guesses.get(column).add(text, rows.form(column), rows.line());
                 }
             }
         }
-        SequencedMap<String, Long> byName = new LinkedHashMap<>();
-        for (int column = 0; column < guesses.length; column++) {
-            byName.put(rows.names().get(column), guesses[column]);
+        SequencedMap<String, ColumnGuess> byName = new LinkedHashMap<>();
+        for (int column = 0; column < guesses.size(); column++) {
+            byName.put(rows.names().get(column), guesses.get(column).build());
         }
         return byName;
     }
 
-    private long[] grown(long[] guesses) {
-        if (guesses.length == rows.names().size()) {
-            return guesses;
-        }
-        long[] more = Arrays.copyOf(guesses, rows.names().size());
-        Arrays.fill(more, guesses.length, more.length, TypeGuess.ALL);
-        return more;
-    }
-
     private List<FieldParser> parsers(List<Type> types) {
-        return types.stream().map(type -> FieldParser.of(type, order)).toList();
+        return types.stream()
+                .map(type -> FieldParser.of(type, conventions.order()))
+                .toList();
     }
 
     private boolean nextRow() {
@@ -120,18 +126,75 @@ public final class TextReader {
     private void writeFields(List<Type> types, List<FieldParser> parsers, IntFunction<BlockBuilder> output) {
         for (int column = 0; column < types.size(); column++) {
             Slice text = rows.field(column);
+            Type type = types.get(column);
+            if (text == null || meansNull(text, type, rows.form(column))) {
+                output.apply(column).appendNull();
+                continue;
+            }
+            boolean isNumber = isNumber(type);
+            Slice value = isNumber ? conventions.numeral(ValueSyntax.trim(text), rows.form(column)) : text;
             try {
-                if (text == null) {
-                    output.apply(column).appendNull();
-                } else {
-                    parsers.get(column).parse(text, output.apply(column));
-                }
+                parsers.get(column).parse(value, output.apply(column));
             } catch (NestedParsers.TooManyOmissions e) {
                 throw rows.fault(column, e.getMessage());
             } catch (RuntimeException _) {
-                throw rows.fault(column, describe(text, types.get(column), order));
+                throw rows.fault(column, describe(text, type, conventions.order()) + advice(text, type));
+            }
+            if (isNumber && changesCode(value, type, rows.form(column))) {
+                throw rows.fault(column, "'" + Sighting.shortened(text) + "' " + MAY_BE_CODE);
             }
         }
+    }
+
+    /** Quotes make text of what would mean NULL, and spaces are text, but only in a column that can hold text. */
+    private boolean meansNull(Slice text, Type type, TextRows.Form form) {
+        if (form == TextRows.Form.FOLDER) {
+            return false;
+        }
+        boolean holdsText = type instanceof VarcharType || type instanceof CharType || type instanceof VarbinaryType;
+        return conventions.isNull(text)
+                ? form == TextRows.Form.BARE || !holdsText
+                : !holdsText
+                        && (text.length() == 0
+                                || text.getByte(0) == ' '
+                                        && ValueSyntax.trim(text).length() == 0);
+    }
+
+    /** Folders pad their numbers, as in month=01, so that they sort. */
+    private boolean changesCode(Slice numeral, Type type, TextRows.Form form) {
+        return !conventions.codesAreNumbers()
+                && form != TextRows.Form.FOLDER
+                && (Numerals.isCode(numeral)
+                        || Numerals.isTooLongFor(type, numeral)
+                        || form == TextRows.Form.JSON_STRING && Numerals.mayBeCode(numeral));
+    }
+
+    private static boolean isNumber(Type type) {
+        return switch (type) {
+            case TinyintType _, SmallintType _, IntegerType _, BigintType _ -> true;
+            case RealType _, DoubleType _, DecimalType _, NumberType _ -> true;
+            default -> false;
+        };
+    }
+
+    private String advice(Slice text, Type type) {
+        return Conventions.mayMeanNull(text)
+                ? "; if it means NULL, add "
+                        + Sighting.of(rows.file(), rows.line(), text).asNull()
+                : isNumber(type) ? adviceOnMark(text.toStringUtf8()).orElse("") : "";
+    }
+
+    /** Names the option that reads a number with a comma or with groups, if the text is one. */
+    public static Optional<String> adviceOnMark(String value) {
+        String text = value.strip();
+        boolean comma =
+                DecimalMark.COMMA.spells(text) && !DecimalMark.COMMA.plain(text).equals(text);
+        boolean point =
+                DecimalMark.POINT.spells(text) && !DecimalMark.POINT.plain(text).equals(text);
+        return comma || point
+                ? Optional.of("; if it is a number, add --decimal-mark "
+                        + (comma && point ? "comma or point" : comma ? "comma" : "point"))
+                : Optional.empty();
     }
 
     /** Says why a text is no value of a type. */
@@ -141,7 +204,7 @@ public final class TextReader {
         }
         String value = text.toStringUtf8();
         boolean ambiguous = order == DateOrder.UNKNOWN && TimeSpellings.needsOrder(value.strip());
-        return "'" + Ascii.truncate(value, QUOTED_CHARACTERS_MAX, "...") + "' is not a valid " + type.getDisplayName()
+        return "'" + Sighting.shortened(text) + "' is not a valid " + type.getDisplayName()
                 + (ambiguous ? "; say which part is the day with --date-order dmy or mdy" : "");
     }
 }

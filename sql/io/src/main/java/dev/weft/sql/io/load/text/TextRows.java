@@ -5,7 +5,18 @@ import java.util.List;
 
 /** The rows of one piece of a file, as text. A bad record makes {@link #next} throw, after which reading can go on with the next. */
 public sealed interface TextRows permits CsvRows, JsonRows, FolderRows {
+    /** How a value is written. */
+    enum Form {
+        BARE,
+        QUOTED,
+        JSON_STRING,
+        JSON_VALUE,
+        FOLDER
+    }
+
     boolean next();
+
+    String file();
 
     /** The columns. For JSON whose keys are being found, the list grows. */
     List<String> names();
@@ -16,8 +27,7 @@ public sealed interface TextRows permits CsvRows, JsonRows, FolderRows {
     /** The current row's value, or null for NULL. */
     Slice field(int column);
 
-    /** The {@link TypeGuess}es that the way in which the value is written leaves open. */
-    long possibleTypes(int column);
+    Form form(int column);
 
     /** The number of the line on which the current record begins. */
     long line();

@@ -2,6 +2,7 @@ package dev.weft.sql.io.load.text;
 
 import com.google.common.primitives.Longs;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collection;
@@ -42,7 +43,8 @@ public enum TypeGuess {
 
     public static final long ALL = (1L << values().length) - 1;
 
-    private static final long TIMES = between(DATE, ZONED_NANO_TIMESTAMP);
+    static final long TIMES = between(DATE, ZONED_NANO_TIMESTAMP);
+    private static final long NUMBERS = between(BIGINT, DECIMAL_30);
 
     /** What a JSON string may be. It is no number, however much it looks like one. */
     static final long OF_STRINGS = TIMES | between(VARCHAR, MONTH_FIRST);
@@ -88,22 +90,31 @@ public enum TypeGuess {
     }
 
     public static long narrow(long guesses, Slice value) {
+        return narrow(guesses, value, value);
+    }
+
+    /** @param numeral the value as SQL would spell it, if it is a number */
+    static long narrow(long guesses, Slice value, Slice numeral) {
         long left = guesses;
         for (TypeGuess guess : GUESSES) {
-            if (guess.isIn(left) && !guess.fits(value)) {
+            if (guess.isIn(left) && !guess.fits(guess.isIn(NUMBERS) ? numeral : value)) {
                 left &= ~(1L << guess.ordinal());
             }
         }
         return left;
     }
 
+    static boolean allowsNumbers(long guesses) {
+        return (guesses & NUMBERS) != 0;
+    }
+
     /** Whether the text is a number, a time or the like, and so hardly the name of a column. */
-    static boolean looksLikeValue(Slice text) {
+    public static boolean looksLikeValue(Slice text) {
         String word = text.toStringAscii().strip();
         return word.chars().anyMatch(Character::isDigit)
                 ? (narrow(ALL, text) & between(BOOLEAN, TEXTS)) != 0
                         || word.chars().noneMatch(c -> Character.isLetter(c) || c > 127 || c == '_')
-                : BOOLEAN.fits(text);
+                : BOOLEAN.fits(text) || Conventions.mayMeanNull(text);
     }
 
     /** Whether the value fits this type. The test may also say no by throwing, as the parsers do. */
@@ -158,14 +169,10 @@ public enum TypeGuess {
         return !isCode(text) && value.scale() <= scale && value.precision() - value.scale() <= DECIMAL_DIGITS - scale;
     }
 
-    /**
-     * Whether the text would lose something as a number, as would a postal code such as 01234, a telephone number such
-     * as +4712345678, or an identifier too long for a BIGINT.
-     */
+    /** An identifier that is too long for a BIGINT is a code too. */
     private static boolean isCode(String text) {
-        int first = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
-        return text.length() > first + 1 && text.charAt(first) == '0' && Character.isDigit(text.charAt(first + 1))
-                || text.startsWith("+") && isLongInteger(text)
+        return (text.startsWith("0") || text.startsWith("+") || text.startsWith("-0"))
+                        && Numerals.isCode(Slices.utf8Slice(text))
                 || text.length() > 18 && isLongInteger(text) && Longs.tryParse(text) == null;
     }
 

@@ -1,0 +1,50 @@
+package dev.weft.sql.io.load.text;
+
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * How a file spells its values, where its text alone leaves a doubt.
+ *
+ * @param nulls the texts that mean NULL, besides nothing at all
+ * @param codesAreNumbers whether 007 and +47 may become 7 and 47
+ */
+public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers) {
+    public static final Conventions PLAIN = new Conventions(DateOrder.UNKNOWN, DecimalMark.UNKNOWN, List.of(), false);
+
+    private static final int MISSING_BYTES_MAX = 8;
+    private static final Set<String> MISSING = Set.of(
+            "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "\\n", "?", "-", "--",
+            ".");
+
+    public Conventions in(DateOrder other) {
+        return new Conventions(other, mark, nulls, codesAreNumbers);
+    }
+
+    /** Whether the text is one that some program writes for a missing value. */
+    public static boolean mayMeanNull(Slice text) {
+        return text.length() > 0
+                && text.length() <= MISSING_BYTES_MAX
+                && !Numerals.isDigit(text.getByte(text.length() - 1))
+                && MISSING.contains(text.toStringAscii().strip().toLowerCase(Locale.ROOT));
+    }
+
+    boolean isNull(Slice text) {
+        return !nulls.isEmpty() && nulls.contains(text.toStringUtf8());
+    }
+
+    /** A field as SQL would spell it, if it is a number. */
+    Slice numeral(Slice field, TextRows.Form form) {
+        boolean marked =
+                mark != DecimalMark.UNKNOWN && form != TextRows.Form.JSON_VALUE && form != TextRows.Form.FOLDER;
+        if (!marked && !codesAreNumbers) {
+            return field;
+        }
+        String text = field.toStringUtf8().strip();
+        text = marked ? mark.plain(text) : text;
+        return Slices.utf8Slice(codesAreNumbers ? Numerals.withoutPadding(text) : text);
+    }
+}

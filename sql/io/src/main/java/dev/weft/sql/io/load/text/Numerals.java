@@ -1,0 +1,93 @@
+package dev.weft.sql.io.load.text;
+
+import io.airlift.slice.Slice;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.Type;
+import java.util.regex.Pattern;
+
+/** Tells numbers from the codes that look like them. The tests on slices run for every field, so they read its bytes once. */
+public final class Numerals {
+    private static final int PHONE_DIGITS_MIN = 8;
+    private static final int REAL_DIGITS = 7;
+    private static final int DOUBLE_DIGITS = 15;
+    private static final int DRESSED_BYTES_MAX = 40;
+    private static final Pattern PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
+    private static final Pattern DRESSED = Pattern.compile(
+            "[-+\u2212(]?\\p{Sc}? ?[-\u2212]?\\p{Nd}[\\p{Nd}.,\uff0e'\u2019\\h]*+(?:[-)%\\p{Sc}]|(?<=\\h)[\\p{L}\u00b0/]{1,4})?");
+
+    private Numerals() {}
+
+    /** Whether a number would drop what the text says, as with the postal code 01234 or the telephone number +4712345678. */
+    static boolean isCode(Slice text) {
+        if (text.length() < 2) {
+            return false;
+        }
+        int first = text.getByte(0) == '-' || text.getByte(0) == '+' ? 1 : 0;
+        return (text.length() > first + 1 && text.getByte(first) == '0' && isDigit(text.getByte(first + 1)))
+                || (text.getByte(0) == '+'
+                        && text.length() > PHONE_DIGITS_MIN
+                        && afterDigits(text, 1) == text.length());
+    }
+
+    /** Whether the text is like +47 or 1E5, which are numbers only among such as -3 and 0.5. */
+    public static boolean mayBeCode(Slice text) {
+        if (text.length() < 2) {
+            return false;
+        }
+        if (text.getByte(0) == '+') {
+            return afterDigits(text, 1) == text.length();
+        }
+        int end = afterDigits(text, 0);
+        return end > 0
+                && end < text.length() - 1
+                && (text.getByte(end) == 'e' || text.getByte(end) == 'E')
+                && afterDigits(text, end + 1) == text.length();
+    }
+
+    /** Whether the text is a whole number of which a floating type would change the last digits. */
+    static boolean isTooLongFor(Type type, Slice text) {
+        boolean isLong = (type instanceof RealType && text.length() > REAL_DIGITS)
+                || (type instanceof DoubleType && text.length() > DOUBLE_DIGITS);
+        if (!isLong || afterDigits(text, text.getByte(0) == '-' ? 1 : 0) < text.length()) {
+            return false;
+        }
+        String digits = text.toStringAscii();
+        return type instanceof RealType
+                ? !ValueSyntax.keepsDigits(digits, Float.parseFloat(digits), Float.toString(Float.parseFloat(digits)))
+                : !ValueSyntax.keepsDigits(
+                        digits, Double.parseDouble(digits), Double.toString(Double.parseDouble(digits)));
+    }
+
+    /** Whether the text is an optional minus, digits, and perhaps a point and more digits. */
+    static boolean isPlain(Slice text) {
+        int first = text.length() > 0 && text.getByte(0) == '-' ? 1 : 0;
+        int end = afterDigits(text, first);
+        return end > first
+                && (end == text.length() || (text.getByte(end) == '.' && afterDigits(text, end + 1) == text.length()));
+    }
+
+    /** Whether a person would read the text as a number, as with 1,250, (7.25), $3 and 12 kg. */
+    static boolean isDressed(Slice text) {
+        return text.length() > 0
+                && text.length() <= DRESSED_BYTES_MAX
+                && !Character.isLetter((char) Math.max(0, text.getByte(0)))
+                && DRESSED.matcher(text.toStringUtf8()).matches();
+    }
+
+    static String withoutPadding(String text) {
+        return PADDING.matcher(text).replaceFirst("$1");
+    }
+
+    static int afterDigits(Slice text, int from) {
+        int at = from;
+        while (at < text.length() && isDigit(text.getByte(at))) {
+            at++;
+        }
+        return at;
+    }
+
+    static boolean isDigit(byte c) {
+        return c >= '0' && c <= '9';
+    }
+}
