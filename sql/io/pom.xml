@@ -16,6 +16,10 @@
       <artifactId>weft-sql-tables</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.weft</groupId>
       <artifactId>weft-testkit</artifactId>
       <scope>test</scope>

@@ -8,10 +8,12 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.parquet.CommonColumns;
+import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FolderColumns;
-import io.trino.spi.connector.ColumnMetadata;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -21,29 +23,27 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
-/** Parquet files with the same schema. They are uploaded as they are. */
+/** Parquet files with the same columns. They are uploaded as they are. */
 final class ParquetFiles implements InputFiles {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
     private final List<InputFile> files;
     private final List<String> columns;
+    private final List<FileType> types;
     private final DateOrder order;
 
     /** @param order how to read a date that a folder names */
     ParquetFiles(List<InputFile> files, DateOrder order) {
         this.order = order;
         this.files = files;
-        List<ColumnMetadata> schema = schema(files.getFirst());
-        for (InputFile file : files) {
-            if (!schema(file).equals(schema)) {
-                throw new CommandException(file.name() + " does not have the columns of "
-                        + files.getFirst().name());
-            }
+        var common = new CommonColumns();
+        files.forEach(file -> add(file, common));
+        if (common.types().isEmpty()) {
+            throw new CommandException(files.getFirst().name() + " has no columns");
         }
         columns = ColumnNames.of(
-                files.getFirst().name(),
-                schema.stream().map(ColumnMetadata::getName).toList(),
-                "");
+                files.getFirst().name(), List.copyOf(common.types().keySet()), "");
+        types = List.copyOf(common.types().values());
     }
 
     static boolean isParquet(InputFile file) throws IOException {
@@ -81,7 +81,7 @@ final class ParquetFiles implements InputFiles {
         String fields = Stream.concat(
                         columns.stream()
                                 .map(name ->
-                                        identifier(name) + " " + target.types().getOrDefault(name, "")),
+                                        identifier(name) + " " + target.types().getOrDefault(name, newType(name))),
                         folders.names().stream().map(name -> identifier(name) + " " + target.folderType(name, files)))
                 .collect(joining(", "));
         return new Rows(
@@ -91,15 +91,24 @@ final class ParquetFiles implements InputFiles {
                 List.of());
     }
 
-    private static List<ColumnMetadata> schema(InputFile file) {
+    /** The cluster knows a file's own types, except for the one that it reads as text. */
+    private String newType(String column) {
+        return types.get(columns.indexOf(column)).type().equals(FileType.DURATION) ? "interval day to second" : "";
+    }
+
+    private static void add(InputFile file, CommonColumns common) {
         try (var input = new RandomAccessFile(file.path().toFile(), "r")) {
             ForeignParquet.Bytes bytes = (position, into) -> {
                 input.seek(position);
                 input.readFully(into.array(), into.position(), into.remaining());
             };
-            return new ForeignParquet(file.name(), input.length(), bytes).columns();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new CommandException(file.name() + ": " + e.getMessage(), e);
+            try {
+                common.add(file.name(), new ForeignParquet(file.name(), input.length(), bytes));
+            } catch (IOException | RuntimeException e) {
+                throw new CommandException(file.name() + ": " + Refusal.explain(e), e);
+            }
+        } catch (IOException e) {
+            throw TextInput.unreadable(file, e);
         }
     }
 }

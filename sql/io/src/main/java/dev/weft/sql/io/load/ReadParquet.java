@@ -5,9 +5,13 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ColumnConversion;
+import dev.weft.sql.io.load.parquet.CommonColumns;
+import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.io.load.parquet.ValueChecks;
 import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FieldParser;
@@ -25,7 +29,6 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.RunLengthEncodedBlock;
-import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
@@ -36,21 +39,34 @@ import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * {@code read_parquet_upload(upload, folders, date_order, columns => DESCRIPTOR(...))}: the rows of files that share one schema, a row
+ * {@code read_parquet_upload(upload, folders, date_order, columns => DESCRIPTOR(...))}: the rows of files with the same columns, a row
  * group to each part. The columns are the files' own, each with its type in the table if there is one, and then the {@link FolderColumns}.
  */
 final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
-    /** @param types the types that are wanted for the columns */
+    /**
+     * @param types the types that are wanted for the columns
+     * @param common the files' own columns, with the types that all files' values are first brought to
+     */
     public record Handle(
-            String upload, String user, String folders, String dateOrder, List<String> names, List<Type> types)
+            String upload,
+            String user,
+            String folders,
+            String dateOrder,
+            List<String> names,
+            List<Type> types,
+            List<Common> common)
             implements ConnectorTableFunctionHandle {}
+
+    public record Common(String name, Type type) {}
 
     private record RowGroup(StagedFile file, int index) {}
 
@@ -74,8 +90,15 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
         String upload = text(arguments, "UPLOAD");
-        StagedFile first = uploads.files(upload, session.getUser()).getFirst();
-        List<ColumnMetadata> own = columns(first);
+        List<StagedFile> files = uploads.files(upload, session.getUser());
+        var all = new CommonColumns();
+        for (StagedFile file : files) {
+            blaming(file, () -> {
+                all.add(file.name(), file.openParquet(store));
+                return all;
+            });
+        }
+        List<Map.Entry<String, FileType>> own = List.copyOf(all.types().entrySet());
         List<Descriptor.Field> wanted = columns(arguments);
         String folders = text(arguments, "FOLDERS");
         if (wanted.size()
@@ -83,19 +106,25 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
             throw new TrinoException(
                     GENERIC_USER_ERROR, "COLUMNS must name the columns of the files and their folders");
         }
+        List<Type> types = IntStream.range(0, wanted.size())
+                .mapToObj(index -> wanted.get(index)
+                        .getType()
+                        .orElseGet(() -> own.get(index).getValue().type()))
+                .toList();
         var handle = new Handle(
                 upload,
                 session.getUser(),
                 folders,
                 text(arguments, "DATE_ORDER"),
                 wanted.stream().map(field -> field.getName().orElseThrow()).toList(),
-                IntStream.range(0, wanted.size())
-                        .mapToObj(index -> wanted.get(index)
-                                .getType()
-                                .orElseGet(() -> own.get(index).getType()))
+                types,
+                IntStream.range(0, own.size())
+                        .mapToObj(index -> new Common(
+                                own.get(index).getKey(),
+                                own.get(index).getValue().deferringTo(types.get(index))))
                         .toList());
         List<Type> returned = new ArrayList<>(handle.types());
-        List<ColumnConversion> conversions = blaming(first, () -> conversions(handle, own));
+        List<ColumnConversion> conversions = blaming(files.getFirst(), () -> conversions(handle));
         for (int index = 0; index < own.size(); index++) {
             returned.set(index, conversions.get(index).type());
         }
@@ -107,18 +136,10 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
 
     @Override
     protected List<WorkUnit> parts(StatementScope scope, Handle handle) {
-        List<StagedFile> files = uploads.files(handle.upload(), handle.user());
-        List<ColumnMetadata> columns = columns(files.getFirst());
         List<WorkUnit> parts = new ArrayList<>();
-        for (StagedFile file : files) {
-            ForeignParquet parquet = blaming(file, () -> file.openParquet(store));
-            if (!blaming(file, parquet::columns).equals(columns)) {
-                throw new TrinoException(
-                        GENERIC_USER_ERROR,
-                        file.name() + " does not have the columns of "
-                                + files.getFirst().name());
-            }
-            List<ForeignParquet.Extent> groups = blaming(file, parquet::rowGroups);
+        for (StagedFile file : uploads.files(handle.upload(), handle.user())) {
+            List<ForeignParquet.Extent> groups =
+                    blaming(file, () -> file.openParquet(store).rowGroups());
             for (int index = 0; index < groups.size(); index++) {
                 ForeignParquet.Extent group = groups.get(index);
                 StagedFile needed = file.keeping(piece -> piece.end() > group.start() && piece.start() < group.end()
@@ -132,14 +153,28 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     @Override
     PartReader.Reading read(Handle handle, String payload) {
         RowGroup part = Json.read(payload, RowGroup.class);
-        ForeignParquet.Inspected group =
-                blaming(part.file(), () -> part.file().openParquet(store).inspect(part.index()));
-        return new PartReader.Reading(group.bytes(), () -> open(handle, part.file(), group));
+        return blaming(part.file(), () -> {
+            ForeignParquet parquet = part.file().openParquet(store);
+            Map<String, FileType> own = parquet.columns();
+            SequencedMap<String, FileType.Reading> readings = new LinkedHashMap<>();
+            for (Common column : handle.common()) {
+                readings.put(
+                        column.name(),
+                        own.get(column.name())
+                                .readAs(column.name(), column.type())
+                                .orElseThrow());
+            }
+            ForeignParquet.Inspected group =
+                    parquet.inspect(part.index(), Maps.transformValues(readings, FileType.Reading::stored));
+            return new PartReader.Reading(
+                    group.bytes(), () -> open(handle, part.file(), group, List.copyOf(readings.values())));
+        });
     }
 
-    private static Supplier<Page> open(Handle handle, StagedFile file, ForeignParquet.Inspected group) {
-        List<ColumnMetadata> own = group.columns();
-        List<ColumnConversion> conversions = conversions(handle, own);
+    private static Supplier<Page> open(
+            Handle handle, StagedFile file, ForeignParquet.Inspected group, List<FileType.Reading> readings) {
+        List<Common> own = handle.common();
+        List<ColumnConversion> conversions = conversions(handle);
         List<Block> folders = folderValues(handle, file, own.size());
         ParquetReader reader = blaming(file, group.open());
         return () -> blaming(file, () -> {
@@ -149,19 +184,20 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
             }
             List<Block> blocks = new ArrayList<>();
             for (int channel = 0; channel < own.size(); channel++) {
-                ValueChecks.check(own.get(channel).getName(), own.get(channel).getType(), page.getBlock(channel));
-                blocks.add(conversions.get(channel).apply(page.getBlock(channel)));
+                Block values = readings.get(channel).apply(page.getBlock(channel));
+                ValueChecks.check(own.get(channel).name(), own.get(channel).type(), values);
+                blocks.add(conversions.get(channel).apply(values));
             }
             folders.forEach(value -> blocks.add(RunLengthEncodedBlock.create(value, page.getPositionCount())));
             return new Page(page.getPositionCount(), blocks.toArray(Block[]::new));
         });
     }
 
-    private static List<ColumnConversion> conversions(Handle handle, List<ColumnMetadata> own) {
-        return IntStream.range(0, own.size())
+    private static List<ColumnConversion> conversions(Handle handle) {
+        return IntStream.range(0, handle.common().size())
                 .mapToObj(index -> new ColumnConversion(
                         handle.names().get(index),
-                        own.get(index).getType(),
+                        handle.common().get(index).type(),
                         handle.types().get(index)))
                 .toList();
     }
@@ -194,10 +230,6 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
         return blocks;
     }
 
-    private List<ColumnMetadata> columns(StagedFile file) {
-        return blaming(file, () -> file.openParquet(store).columns());
-    }
-
     /**
      * Runs the reader, and reports what it throws as damage to the file. A damaged file can make it throw anything;
      * only the store's failures are passed on as they are.
@@ -207,7 +239,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
             return reading.call();
         } catch (Exception e) {
             Throwables.getCausalChain(e).forEach(cause -> Throwables.throwIfInstanceOf(cause, StoreException.class));
-            throw new TrinoException(GENERIC_USER_ERROR, file.name() + ": " + e.getMessage(), e);
+            throw new TrinoException(GENERIC_USER_ERROR, file.name() + ": " + Refusal.explain(e), e);
         }
     }
 }

@@ -29,17 +29,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * The uploads under way on this gateway, version 1 of their protocol.
+ * The uploads under way on this gateway, version 2 of their protocol. The arguments of the functions that read them are a part of it.
  *
  * <pre>
- * POST   /weft/uploads/v1                          begins one, and returns its id
- * PUT    /weft/uploads/v1/ID?file=N&name=&start=   stages a piece of the Nth file; &partition= is a JSON array
- * GET    /weft/uploads/v1/ID                       keeps it from expiring
- * DELETE /weft/uploads/v1/ID                       frees its pieces
+ * POST   /weft/uploads/v2                          begins one, and returns its id
+ * PUT    /weft/uploads/v2/ID?file=N&name=&start=   stages a piece of the Nth file; &partition= is a JSON array
+ * GET    /weft/uploads/v2/ID                       keeps it from expiring
+ * DELETE /weft/uploads/v2/ID                       frees its pieces
  * </pre>
  */
 public final class Uploads implements WebService {
-    public static final String PATH = "/weft/uploads/v1";
+    public static final String PATH = "/weft/uploads/v2";
     public static final int PIECE_BYTES_MAX = 8 << 20;
     public static final Duration IDLE_MAX = Duration.ofMinutes(2);
 
@@ -86,9 +86,9 @@ public final class Uploads implements WebService {
     @Override
     public Response answer(Request request) throws IOException {
         List<String> path = request.path();
-        if (path.isEmpty() || !path.getFirst().equals("v1")) {
+        if (path.isEmpty() || !path.getFirst().equals("v2")) {
             throw new IllegalArgumentException(
-                    "This gateway speaks version 1 of the upload protocol; use its version of weft");
+                    "This gateway speaks version 2 of the upload protocol; use its version of weft");
         }
         if (path.size() == 1 && request.method().equals("POST")) {
             return text(begin(request.user()));

@@ -1,6 +1,7 @@
 package dev.weft.sql.lake.folder;
 
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.io.load.parquet.TooLargeException;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
@@ -9,6 +10,7 @@ import io.trino.parquet.ParquetCorruptionException;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
+import org.apache.parquet.ParquetRuntimeException;
 
 /** Opens a catalog's Parquet files for Weft's own checks. */
 public final class Footers {
@@ -34,9 +36,14 @@ public final class Footers {
                         StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
                         "%s cannot be read: %s. Write it with smaller row groups, or give the nodes more memory"
                                 .formatted(file.path(), e.getMessage()));
-            } catch (IllegalArgumentException | ParquetCorruptionException e) {
+            } catch (IllegalArgumentException
+                    | IllegalStateException
+                    | IndexOutOfBoundsException
+                    | ParquetRuntimeException
+                    | ParquetCorruptionException e) {
                 throw new TrinoException(
-                        StandardErrorCode.NOT_SUPPORTED, file.path() + " cannot be read as Parquet: " + e.getMessage());
+                        StandardErrorCode.NOT_SUPPORTED,
+                        file.path() + " cannot be read as Parquet: " + Refusal.explain(e));
             }
         });
     }

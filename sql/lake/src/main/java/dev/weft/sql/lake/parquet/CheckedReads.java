@@ -2,6 +2,7 @@ package dev.weft.sql.lake.parquet;
 
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
+import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.io.load.parquet.ReadFields;
 import dev.weft.sql.lake.folder.BatchLimit;
@@ -10,7 +11,6 @@ import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.RowGroups;
 import io.trino.filesystem.Location;
-import io.trino.metastore.HiveType;
 import io.trino.plugin.hive.HiveColumnHandle;
 import io.trino.plugin.hive.HiveSplit;
 import io.trino.plugin.hive.HiveTableHandle;
@@ -24,17 +24,23 @@ import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.connector.EmptyPageSource;
 import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.type.Type;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks each file as it is read. The table's types come from a sample of its files, and Hive would force any other file into them. Nor does
- * it compare the pages' checksums, or look whether a page fits in memory and a value is one of its type.
+ * Checks each file as it is read. Hive would force any file into the table's types. Nor does it compare the pages' checksums, or look
+ * whether a page fits in memory and a value is one of its type.
  */
 record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) implements ConnectorPageSourceProvider {
     @Override
@@ -50,41 +56,57 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         var part = (HiveSplit) split;
         List<HiveColumnHandle> read =
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
-        ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(hive.createPageSource(
-                transaction,
-                BatchLimit.of(1, session),
-                rowGroupAt(start, part),
-                table,
-                credentials,
-                columns,
-                filter,
-                memory));
-        ConnectorSession limited = BatchLimit.of(checkFile(part, (HiveTableHandle) table, read, reader), session);
-        return CheckedValues.of(
-                part.getPath(),
-                read.stream()
-                        .map(column -> new ColumnMetadata(column.getName(), column.getType()))
-                        .toList(),
-                hive.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory));
+        Location location = Location.of(part.getPath());
+        Supplier<ConnectorPageSource> checked = Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
+                    if (!file.hasRows()) {
+                        return EmptyPageSource::new;
+                    }
+                    var converted = new ConvertedColumns(
+                            part.getPath(), read, readings(location, file, (HiveTableHandle) table, read));
+                    List<HiveColumnHandle> stored = converted.stored();
+                    BiFunction<Integer, HiveSplit, ConnectorPageSource> open =
+                            (batchRows, range) -> hive.createPageSource(
+                                    transaction,
+                                    BatchLimit.of(batchRows, session),
+                                    range,
+                                    converted.unfiltered((HiveTableHandle) table),
+                                    credentials,
+                                    List.copyOf(stored),
+                                    converted.unfiltered(filter),
+                                    memory);
+                    int batchRows = file.check(
+                            ReadFields.byName(
+                                    stored.stream().map(CheckedReads::pathOf).toList()),
+                            part.getStart(),
+                            part.getStart() + part.getLength(),
+                            start -> RowGroups.isSkipped(open.apply(1, rowGroupAt(start, part))));
+                    return () -> CheckedValues.of(
+                            part.getPath(),
+                            read.stream()
+                                    .map(column -> new ColumnMetadata(column.getName(), column.getType()))
+                                    .toList(),
+                            converted.over(open.apply(batchRows, part)));
+                });
+        return checked.get();
     }
 
-    /** Returns how many rows a batch may have. */
-    private int checkFile(
-            HiveSplit part, HiveTableHandle table, List<HiveColumnHandle> read, ForeignParquet.Skipping reader) {
-        Map<String, HiveType> types = table.getDataColumns().stream()
-                .collect(Collectors.toMap(HiveColumnHandle::getName, HiveColumnHandle::getHiveType));
-        var fields = ReadFields.byName(read.stream().map(CheckedReads::pathOf).toList());
-        Location location = Location.of(part.getPath());
-        return Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
-            ParquetMetastore.hiveTypes(location, file.columns(types::containsKey))
-                    .forEach((name, type) -> {
-                        if (!type.equals(types.get(name))) {
-                            throw refusal("The column %s is %s in %s, but %s in other files"
-                                    .formatted(name, type, location.fileName(), types.get(name)));
-                        }
-                    });
-            return file.check(fields, part.getStart(), part.getStart() + part.getLength(), reader);
+    /** Refuses a file with a column of another kind than the table's, and returns how to convert those that are read. */
+    private static Map<String, FileType.Reading> readings(
+            Location location, ForeignParquet file, HiveTableHandle table, List<HiveColumnHandle> read) {
+        Map<String, Type> types = table.getDataColumns().stream()
+                .collect(Collectors.toMap(HiveColumnHandle::getName, HiveColumnHandle::getType));
+        Set<String> names =
+                read.stream().map(HiveColumnHandle::getBaseColumnName).collect(Collectors.toSet());
+        Map<String, FileType.Reading> readings = new HashMap<>();
+        file.columns(types::containsKey).forEach((name, own) -> {
+            FileType.Reading reading = own.readAs(name, types.get(name))
+                    .orElseThrow(() -> refusal("The column %s is %s in %s, but %s in other files"
+                            .formatted(name, own.displayName(), location.fileName(), types.get(name))));
+            if (names.contains(name) && reading.conversion().isPresent()) {
+                readings.put(name, reading);
+            }
         });
+        return readings;
     }
 
     private static List<String> pathOf(HiveColumnHandle column) {

@@ -8,7 +8,9 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
@@ -23,7 +25,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 
-/** Remembers the names of each file's columns, since reading all footers of a large table would take minutes for each statement. */
+/** Remembers each file's columns, since reading all footers of a large table would take minutes for each statement. */
 final class FileColumns {
     private static final int READS_AT_ONCE = 16;
 
@@ -33,11 +35,14 @@ final class FileColumns {
     /** A file's time is kept to a second or two, by another machine's clock. So a newer file may be replaced and keep its time. */
     private static final Duration SETTLING = Duration.ofSeconds(10);
 
-    private static final Cache<HashCode, Set<String>> KNOWN = CacheBuilder.newBuilder()
+    private static final Cache<HashCode, Columns> KNOWN = CacheBuilder.newBuilder()
             .maximumSize(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_FILE)
             .softValues()
             .build();
-    private static final Interner<Set<String>> SHARED = Interners.newWeakInterner();
+    private static final Interner<Columns> SHARED = Interners.newWeakInterner();
+
+    /** The columns of a file, by their names in lower case. Files that are written alike share one. */
+    record Columns(Map<String, FileType> readable, Set<String> unreadable) {}
 
     private final LakeFolder folder;
 
@@ -48,33 +53,41 @@ final class FileColumns {
         this.folder = folder;
     }
 
-    /** Visits the files in their order, each with its names in lower case. */
-    void forEach(List<FileEntry> files, BiConsumer<FileEntry, Set<String>> visitor) {
+    /** Visits the files in their order. */
+    void forEach(List<FileEntry> files, BiConsumer<FileEntry, Columns> visitor) {
         files.stream()
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, file -> Map.entry(file, namesIn(file))))
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, file -> Map.entry(file, columnsIn(file))))
                 .forEachOrdered(found -> visitor.accept(found.getKey(), found.getValue()));
     }
 
-    private Set<String> namesIn(FileEntry file) {
+    private Columns columnsIn(FileEntry file) {
         HashCode key = Hashing.sha256()
                 .hashString(
                         "%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
-        Set<String> names = KNOWN.getIfPresent(key);
-        if (names == null) {
+        Columns columns = KNOWN.getIfPresent(key);
+        if (columns == null) {
             boolean isSettled = file.lastModified().plus(SETTLING).isBefore(Instant.now());
             try {
-                names = SHARED.intern(Footers.with(folder, file.location(), file.length(), ForeignParquet::names));
+                columns = SHARED.intern(Footers.with(folder, file.location(), file.length(), FileColumns::of));
             } catch (TrinoException e) {
                 if (e.getErrorCode().equals(StandardErrorCode.NOT_SUPPORTED.toErrorCode())) {
                     // A damaged file fails only the statements that read it.
-                    return Set.of();
+                    return new Columns(Map.of(), Set.of());
                 }
                 throw e;
             }
             if (isSettled) {
-                KNOWN.put(key, names);
+                KNOWN.put(key, columns);
             }
         }
-        return names;
+        return columns;
+    }
+
+    private static Columns of(ForeignParquet file) {
+        try {
+            return new Columns(file.columns(), Set.of());
+        } catch (Refusal _) {
+            return new Columns(Map.of(), Set.copyOf(file.names()));
+        }
     }
 }

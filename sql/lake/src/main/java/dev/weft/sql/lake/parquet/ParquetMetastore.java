@@ -4,6 +4,7 @@ import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 import static io.trino.metastore.Partitions.HIVE_DEFAULT_DYNAMIC_PARTITION;
 
 import com.google.common.collect.Maps;
+import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
@@ -47,7 +48,7 @@ import java.util.stream.Stream;
 
 /** Describes a folder of Parquet files as a Hive table: columns from the files' footers, and partitions from folders named {@code column=value}. */
 final class ParquetMetastore extends FolderMetastore {
-    /** The most files whose types are compared before a statement begins. The others' are compared as they are read. */
+    /** The most files whose faults refuse a whole table. One in any other file fails only the statements that read it. */
     private static final int FOOTERS_MAX = 16;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
@@ -78,9 +79,10 @@ final class ParquetMetastore extends FolderMetastore {
         }
         TableFiles.checkIsOutsideOtherFormats(folder);
         List<Column> keys = partitionColumns(listing);
-        Map<String, HiveType> columns = dataColumns(files);
+        Map<String, FileType> columns = dataColumns(files);
         keys.forEach(key -> columns.remove(key.getName()));
-        columns.forEach((name, type) -> table.addDataColumn(column(name, type)));
+        columns.forEach((name, own) ->
+                table.addDataColumn(column(name, hiveType(new ColumnMetadata(name, own.type())))));
         return Optional.of(listings.marked(table).setPartitionColumns(keys).build());
     }
 
@@ -156,46 +158,41 @@ final class ParquetMetastore extends FolderMetastore {
         }
     }
 
-    /** The columns of the newest file, then of others spread over the table, and then those that only the rest have. */
-    private Map<String, HiveType> dataColumns(List<FileEntry> files) {
+    /** The columns of the newest file, then of others spread over the table, and then those that only the rest have. Every file has a say in their types. */
+    private Map<String, FileType> dataColumns(List<FileEntry> files) {
         files.sort(Comparator.comparing(FileEntry::lastModified)
                 .thenComparing(entry -> entry.location().path()));
         int footers = Math.min(files.size(), FOOTERS_MAX);
-        Map<String, HiveType> columns = new LinkedHashMap<>();
+        Map<String, FileType> columns = new LinkedHashMap<>();
         for (long index = footers - 1; index >= 0; index--) {
             FileEntry file = files.get((int) (index * (files.size() - 1) / Math.max(1, footers - 1)));
-            hiveTypes(file.location(), Footers.with(folder, file.location(), file.length(), ForeignParquet::columns))
-                    .forEach((name, type) -> {
-                        HiveType known = columns.putIfAbsent(name, type);
-                        if (known != null && !known.equals(type)) {
-                            throw refusal("The column %s is %s in %s, but %s in a newer file"
-                                    .formatted(name, type, file.location().fileName(), known));
-                        }
-                    });
+            Footers.with(folder, file.location(), file.length(), ForeignParquet::columns)
+                    .forEach((name, own) -> columns.merge(
+                            name,
+                            own,
+                            (known, _) -> known.unitedWith(own)
+                                    .orElseThrow(() -> refusal("The column %s is %s in %s, but %s in a newer file"
+                                            .formatted(
+                                                    name,
+                                                    own.displayName(),
+                                                    file.location().fileName(),
+                                                    known.displayName())))));
         }
         if (files.size() > footers) {
-            fileColumns.forEach(files, (file, names) -> {
-                if (!columns.keySet().containsAll(names)) {
-                    List<ColumnMetadata> further = Footers.with(
+            fileColumns.forEach(files, (file, own) -> {
+                own.readable()
+                        .forEach((name, type) -> columns.merge(
+                                name, type, (known, _) -> known.unitedWith(type).orElse(known)));
+                if (!columns.keySet().containsAll(own.unreadable())) {
+                    columns.putAll(Footers.with(
                             folder,
                             file.location(),
                             file.length(),
-                            footer -> footer.columns(name -> !columns.containsKey(name)));
-                    columns.putAll(hiveTypes(file.location(), further));
+                            footer -> footer.columns(name -> !columns.containsKey(name))));
                 }
             });
         }
         return columns;
-    }
-
-    static Map<String, HiveType> hiveTypes(Location file, List<ColumnMetadata> columns) {
-        Map<String, HiveType> types = new LinkedHashMap<>();
-        for (ColumnMetadata column : columns) {
-            if (types.put(column.getName(), hiveType(column)) != null) {
-                throw refusal(file.fileName() + " has two columns named " + column.getName());
-            }
-        }
-        return types;
     }
 
     static HiveType hiveType(ColumnMetadata column) {

@@ -40,6 +40,7 @@ public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
             "CalendarMends",
+            "CodecMends",
             "CreationMends",
             "DecimalMends",
             "EqualityMends",

@@ -4,22 +4,15 @@ import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.tables.parquet.StoredType;
 import io.airlift.slice.SliceUtf8;
-import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
-import io.trino.spi.block.BlockBuilder;
-import io.trino.spi.block.MapBlockBuilder;
-import io.trino.spi.block.RowBlockBuilder;
-import io.trino.spi.block.SqlMap;
-import io.trino.spi.block.SqlRow;
-import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
+import io.trino.spi.type.CharType;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.LongTimestamp;
-import io.trino.spi.type.MapType;
 import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.SmallintType;
@@ -30,7 +23,6 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Timestamps;
 import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
-import io.trino.spi.type.TypeOperators;
 import io.trino.spi.type.VarcharType;
 import java.util.List;
 import java.util.Optional;
@@ -52,25 +44,8 @@ public final class ColumnConversion {
             StandardTypes.INTERVAL_DAY_TO_SECOND,
             StandardTypes.INTERVAL_YEAR_TO_MONTH);
 
-    private static final TypeOperators OPERATORS = new TypeOperators();
-
-    private interface Copier {
-        void copy(Block values, int position, BlockBuilder out);
-    }
-
     private interface Check {
         boolean passes(Block values, int position);
-    }
-
-    /** @param copier empty if the values need neither a check nor a change */
-    private record Step(Type result, Optional<Copier> copier) {
-        void copy(Block values, int position, BlockBuilder out) {
-            if (values.isNull(position)) {
-                out.appendNull();
-            } else {
-                copier.orElse(ColumnConversion::copyAsItIs).copy(values, position, out);
-            }
-        }
     }
 
     private final String column;
@@ -78,7 +53,7 @@ public final class ColumnConversion {
     private final Type inTable;
     private final Step whole;
 
-    /** @throws IllegalArgumentException if INSERT would give the values another meaning */
+    /** @throws Refusal if INSERT would give the values another meaning */
     public ColumnConversion(String column, Type inFile, Type inTable) {
         this.column = column;
         this.inFile = inFile;
@@ -91,20 +66,13 @@ public final class ColumnConversion {
         return whole.result();
     }
 
-    /** @throws IllegalArgumentException if the table's type would change a value */
+    /** @throws Refusal if the table's type would change a value */
     public Block apply(Block values) {
-        if (whole.copier().isEmpty()) {
-            return values;
-        }
-        BlockBuilder out = type().createBlockBuilder(null, values.getPositionCount());
         try {
-            for (int position = 0; position < values.getPositionCount(); position++) {
-                whole.copy(values, position, out);
-            }
-            return out.build();
+            return whole.apply(values);
         } catch (RuntimeException _) {
-            throw new IllegalArgumentException(
-                    "the column " + column + " holds a value that is not a valid " + inTable.getDisplayName());
+            throw new Refusal("the column " + column + " holds a value that is not a valid " + inTable.getDisplayName()
+                    + (inFile.equals(FileType.DURATION) ? ", which keeps milliseconds; load it into a varchar" : ""));
         }
     }
 
@@ -120,12 +88,13 @@ public final class ColumnConversion {
         boolean nested =
                 !StoredType.parts(from).isEmpty() || !StoredType.parts(to).isEmpty();
         if (hasZone(from) != hasZone(to)
+                || from instanceof VarcharType && !(to instanceof VarcharType || to instanceof CharType)
                 || nested && !from.getBaseName().equals(to.getBaseName())
                 || from instanceof RowType row
                         && !FieldParser.fieldNames(row).equals(FieldParser.fieldNames((RowType) to))) {
-            throw new IllegalArgumentException(
+            throw new Refusal(
                     "the column %s is %s in the file, but %s in the table; load into a new table, and convert it with SQL"
-                            .formatted(column, inFile.getDisplayName(), inTable.getDisplayName()));
+                            .formatted(column, FileType.displayName(inFile), inTable.getDisplayName()));
         }
         if (nested) {
             return nested(from, to);
@@ -135,6 +104,11 @@ public final class ColumnConversion {
             return checking(
                     from,
                     (values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
+        }
+        if (Scalars.isFloating(to)
+                && (holdsOnlyWholes(from) || from instanceof DecimalType whole && whole.getScale() == 0)) {
+            // Only a fraction may be rounded. A whole number may be an identifier.
+            return checking(from, (values, at) -> Scalars.isKeptBy(to, (Number) Scalars.read(from, values, at)));
         }
         return holdsOnlyWholes(to) && !holdsOnlyWholes(from)
                 ? checking(from, (values, at) -> isWhole(from, values, at))
@@ -146,7 +120,7 @@ public final class ColumnConversion {
             if (!check.passes(values, at)) {
                 throw new IllegalArgumentException();
             }
-            copyAsItIs(values, at, out);
+            Step.copyAsItIs(values, at, out);
         }));
     }
 
@@ -155,55 +129,7 @@ public final class ColumnConversion {
                 .mapToObj(index -> step(
                         StoredType.parts(from).get(index), StoredType.parts(to).get(index)))
                 .toList();
-        if (parts.stream().allMatch(part -> part.copier().isEmpty())) {
-            return new Step(from, Optional.empty());
-        }
-        return switch (from) {
-            case ArrayType array -> arrayStep(array, parts.getFirst());
-            case MapType map -> mapStep(map, parts.getFirst(), parts.getLast());
-            default -> rowStep((RowType) from, parts);
-        };
-    }
-
-    private static Step arrayStep(ArrayType from, Step element) {
-        Copier copier = (values, at, out) -> ((ArrayBlockBuilder) out).buildEntry(entry -> {
-            Block elements = from.getObject(values, at);
-            for (int index = 0; index < elements.getPositionCount(); index++) {
-                element.copy(elements, index, entry);
-            }
-        });
-        return new Step(new ArrayType(element.result()), Optional.of(copier));
-    }
-
-    private static Step mapStep(MapType from, Step key, Step value) {
-        Copier copier = (values, at, out) -> ((MapBlockBuilder) out)
-                .strictNotDistinctFrom()
-                .buildEntry((keysOut, valuesOut) -> {
-                    SqlMap map = from.getObject(values, at);
-                    for (int index = 0; index < map.getSize(); index++) {
-                        key.copy(map.getRawKeyBlock(), map.getRawOffset() + index, keysOut);
-                        value.copy(map.getRawValueBlock(), map.getRawOffset() + index, valuesOut);
-                    }
-                });
-        return new Step(new MapType(key.result(), value.result(), OPERATORS), Optional.of(copier));
-    }
-
-    private static Step rowStep(RowType from, List<Step> fields) {
-        Copier copier = (values, at, out) -> ((RowBlockBuilder) out).buildEntry(entry -> {
-            SqlRow row = from.getObject(values, at);
-            for (int index = 0; index < fields.size(); index++) {
-                fields.get(index).copy(row.getRawFieldBlock(index), row.getRawIndex(), entry.get(index));
-            }
-        });
-        RowType result = RowType.from(IntStream.range(0, fields.size())
-                .mapToObj(index -> new RowType.Field(
-                        from.getFields().get(index).getName(), fields.get(index).result()))
-                .toList());
-        return new Step(result, Optional.of(copier));
-    }
-
-    private static void copyAsItIs(Block values, int position, BlockBuilder out) {
-        out.append(values.getUnderlyingValueBlock(), values.getUnderlyingValuePosition(position));
+        return Step.nested(from, parts);
     }
 
     private static boolean hasZone(Type type) {

@@ -2,6 +2,8 @@ package dev.weft.sql.io.load.parquet;
 
 import static io.trino.memory.context.AggregatedMemoryContext.newSimpleAggregatedMemoryContext;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.airlift.units.DataSize;
 import io.trino.parquet.AbstractParquetDataSource;
 import io.trino.parquet.Column;
@@ -16,17 +18,18 @@ import io.trino.parquet.metadata.PrunedBlockMetadata;
 import io.trino.parquet.reader.MetadataReader;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.parquet.reader.RowGroupInfo;
-import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.Type;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.schema.MessageType;
@@ -58,12 +61,13 @@ public final class ForeignParquet {
     public record Extent(long start, long end) {}
 
     /** @param bytes the most that its reader holds at once */
-    public record Inspected(long bytes, List<ColumnMetadata> columns, Callable<ParquetReader> open) {}
+    public record Inspected(long bytes, Callable<ParquetReader> open) {}
 
     private final SizeInspection inspection;
     private final ParquetMetadata footer;
     private final MessageType schema;
     private final MessageColumnIO root;
+    private final Supplier<ParquetTypes> types;
 
     public ForeignParquet(String name, long size, Bytes bytes) throws IOException {
         inspection = new SizeInspection(new ParquetDataSourceId(name), size, bytes);
@@ -74,26 +78,30 @@ public final class ForeignParquet {
                         source(inspection, options), options, Optional.empty(), Optional.empty()));
         schema = footer.getFileMetaData().getSchema();
         root = ParquetTypeUtils.getColumnIO(schema, schema);
+        types = Suppliers.memoize(() -> new ParquetTypes(footer));
     }
 
-    /** The names of all columns in lower case, whatever their types. */
-    public Set<String> names() {
-        return schema.getFields().stream()
-                .map(field -> field.getName().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toUnmodifiableSet());
+    public boolean hasRows() {
+        return !ParquetTypes.groupsWithRows(footer).isEmpty();
     }
 
-    public List<ColumnMetadata> columns() {
+    /** The names of all columns, in lower case, whatever their types. */
+    public List<String> names() {
+        return schema.getFields().stream().map(field -> field.getName()).toList();
+    }
+
+    public SequencedMap<String, FileType> columns() {
         return columns(_ -> true);
     }
 
-    /** The columns whose names, in lower case, are wanted. The others may be of types that cannot be read. */
-    public List<ColumnMetadata> columns(Predicate<String> wanted) {
-        List<ColumnMetadata> columns = new ArrayList<>();
+    /** The wanted columns by their names, in lower case. The others may be of types that cannot be read. */
+    public SequencedMap<String, FileType> columns(Predicate<String> wanted) {
+        SequencedMap<String, FileType> columns = new LinkedHashMap<>();
         for (int index = 0; index < root.getChildrenCount(); index++) {
             ColumnIO column = root.getChild(index);
-            if (wanted.test(column.getName().toLowerCase(Locale.ROOT))) {
-                columns.add(new ColumnMetadata(column.getName(), ParquetTypes.of(column)));
+            if (wanted.test(column.getName())
+                    && columns.put(column.getName(), types.get().ofColumn(column)) != null) {
+                throw new Refusal("it has two columns named " + column.getName());
             }
         }
         return columns;
@@ -108,7 +116,7 @@ public final class ForeignParquet {
     public int check(ReadFields<?> fields, long start, long end, Skipping reader) throws IOException {
         Predicate<List<String>> isRead = fields.chunksIn(schema);
         int batchRows = BATCH_ROWS_MAX;
-        for (BlockMetadata group : footer.getBlocks(start, end - start)) {
+        for (BlockMetadata group : groups(start, end - start)) {
             List<ColumnChunkMetadata> read = group.columns().stream()
                     .filter(chunk -> isRead.test(List.of(chunk.getPath().toArray())))
                     .toList();
@@ -149,12 +157,35 @@ public final class ForeignParquet {
     }
 
     public List<Extent> rowGroups() throws IOException {
-        return footer.getBlocks().stream().map(ForeignParquet::extent).toList();
+        return groups(0, Long.MAX_VALUE).stream().map(ForeignParquet::extent).toList();
     }
 
-    /** Prepares to read all of {@link #columns}, in batches that fit whichever rows come together. */
+    /** A row group without rows may have no pages either, and then its offsets point nowhere. */
+    private List<BlockMetadata> groups(long start, long length) throws IOException {
+        return hasRows()
+                ? footer.getBlocks(start, length).stream()
+                        .filter(group -> group.rowCount() != 0)
+                        .toList()
+                : List.of();
+    }
+
+    /** Prepares to read all columns as they are stored. */
     public Inspected inspect(int rowGroup) throws IOException {
-        BlockMetadata group = footer.getBlocks().get(rowGroup);
+        return inspect(
+                rowGroup,
+                Maps.transformEntries(
+                        columns(),
+                        (name, own) ->
+                                own.readAs(name, own.type()).orElseThrow().stored()));
+    }
+
+    /**
+     * Prepares to read columns in their given order, in batches that fit whichever rows come together.
+     *
+     * @param stored each as a {@link FileType.Reading} asks for it
+     */
+    public Inspected inspect(int rowGroup, Map<String, Type> stored) throws IOException {
+        BlockMetadata group = groups(0, Long.MAX_VALUE).get(rowGroup);
         SizeInspection.require(!group.columns().isEmpty(), "it has no columns");
         int bufferBytes = Math.clamp(ALL_BUFFERS_BYTES / group.columns().size(), BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
         long openBytes = 0;
@@ -168,20 +199,18 @@ public final class ForeignParquet {
             rowBytes += demand.rowBytes();
         }
         int batchRows = Math.clamp(ParquetLimits.PAGE_BYTES / rowBytes, 1, BATCH_ROWS_MAX);
-        return new Inspected(
-                openBytes + batchRows * rowBytes, columns(), opener(group, options(batchRows, bufferBytes)));
+        return new Inspected(openBytes + batchRows * rowBytes, opener(group, stored, options(batchRows, bufferBytes)));
     }
 
     /**
      * Returns a way to open the reader later. It does not keep the footer, which may be large, while it waits for its
      * turn.
      */
-    private Callable<ParquetReader> opener(BlockMetadata group, ParquetReaderOptions options) throws IOException {
+    private Callable<ParquetReader> opener(BlockMetadata group, Map<String, Type> stored, ParquetReaderOptions options)
+            throws IOException {
         List<Column> fields = new ArrayList<>();
-        for (ColumnMetadata column : columns()) {
-            var field = ParquetTypeUtils.constructField(column.getType(), root.getChild(fields.size()));
-            fields.add(new Column(column.getName(), field.orElseThrow()));
-        }
+        stored.forEach((name, type) -> fields.add(new Column(
+                name, ParquetTypeUtils.constructField(type, root.getChild(name)).orElseThrow())));
         ParquetDataSource source = source(inspection, options);
         var chunks = PrunedBlockMetadata.createPrunedColumnsMetadata(
                 group, source.getId(), ParquetTypeUtils.getDescriptors(schema, schema));

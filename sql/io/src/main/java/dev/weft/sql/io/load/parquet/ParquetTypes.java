@@ -9,6 +9,7 @@ import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.RealType.REAL;
 import static io.trino.spi.type.SmallintType.SMALLINT;
 import static io.trino.spi.type.TimeType.TIME_MICROS;
+import static io.trino.spi.type.TimeType.TIME_NANOS;
 import static io.trino.spi.type.TimestampType.TIMESTAMP_NANOS;
 import static io.trino.spi.type.TimestampType.createTimestampType;
 import static io.trino.spi.type.TimestampWithTimeZoneType.createTimestampWithTimeZoneType;
@@ -18,113 +19,252 @@ import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.Decimals;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
+import io.trino.spi.type.TimeZoneKey;
+import io.trino.spi.type.TimeZoneNotSupportedException;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.GroupColumnIO;
+import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type.Repetition;
 
-/** The SQL type that holds each Parquet column. */
+/** Finds what each column of a file means, from its type and from what the writer has noted in the footer. */
 final class ParquetTypes {
-    private ParquetTypes() {}
+    private static final String SPARK = "org.apache.spark.";
+    private static final int UNSIGNED_64_DIGITS = 20;
 
-    static Type of(ColumnIO column) {
-        if (column.getType().isRepetition(Repetition.REPEATED)) {
-            throw new IllegalArgumentException(
-                    "column " + column.getName() + " repeats without being marked as a list, which cannot be loaded");
-        }
-        return ofOneValue(column);
+    private final Map<String, String> notes;
+    private final Optional<Schema> arrow;
+    private final List<RowGroup> groups;
+    private final List<SchemaElement> leaves;
+
+    ParquetTypes(ParquetMetadata footer) {
+        notes = footer.getFileMetaData().getKeyValueMetaData();
+        arrow = Optional.ofNullable(notes.get(ArrowField.KEY)).flatMap(ArrowField::parse);
+        groups = groupsWithRows(footer);
+        leaves = footer.getParquetMetadata().getSchema().stream()
+                .skip(1)
+                .filter(SchemaElement::isSetType)
+                .toList();
     }
 
-    private static Type ofOneValue(ColumnIO column) {
+    static List<RowGroup> groupsWithRows(ParquetMetadata footer) {
+        return footer.getParquetMetadata().getRow_groups().stream()
+                .filter(group -> group.getNum_rows() != 0)
+                .toList();
+    }
+
+    FileType ofColumn(ColumnIO column) {
+        return of(
+                column,
+                arrow.map(schema -> ArrowField.ofColumn(schema, column.getIndex(), column.getName()))
+                        .orElse(ArrowField.NONE));
+    }
+
+    private FileType of(ColumnIO column, ArrowField noted) {
+        if (column.getType().isRepetition(Repetition.REPEATED)) {
+            throw refusal(column, "repeats without being marked as a list");
+        }
+        return ofOneValue(column, noted);
+    }
+
+    private FileType ofOneValue(ColumnIO column, ArrowField noted) {
         if (!(column instanceof GroupColumnIO group)) {
-            return of(column.getType().asPrimitiveType());
+            return ofLeaf((PrimitiveColumnIO) column, noted);
         }
         return switch (group.getType().getLogicalTypeAnnotation()) {
-            case LogicalTypeAnnotation.ListLogicalTypeAnnotation _ ->
-                new ArrayType(ofOneValue(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))));
-            case LogicalTypeAnnotation.MapLogicalTypeAnnotation _,
-                    LogicalTypeAnnotation.MapKeyValueTypeAnnotation _ -> {
-                GroupColumnIO entry = ParquetTypeUtils.getMapKeyValueColumn(group);
-                yield new MapType(of(entry.getChild(0)), of(entry.getChild(1)), new TypeOperators());
+            case LogicalTypeAnnotation.ListLogicalTypeAnnotation _ -> {
+                FileType element =
+                        ofOneValue(ParquetTypeUtils.getArrayElementColumn(group.getChild(0)), noted.child(0));
+                yield FileType.nested(new ArrayType(element.type()), groups.isEmpty(), List.of(element));
             }
-            case null -> row(group);
-            default -> throw unsupported(group.getType());
+            case LogicalTypeAnnotation.MapLogicalTypeAnnotation _, LogicalTypeAnnotation.MapKeyValueTypeAnnotation _ ->
+                map(group, noted.child(0));
+            case null -> row(group, noted);
+            default -> throw unsupported(group);
         };
+    }
+
+    private FileType map(GroupColumnIO group, ArrowField noted) {
+        if (!(group.getChild(0) instanceof GroupColumnIO entry) || entry.getChildrenCount() != 2) {
+            throw refusal(group, "is a map without values");
+        }
+        FileType key = of(entry.getChild(0), noted.child(0));
+        FileType value = of(entry.getChild(1), noted.child(1));
+        return FileType.nested(
+                new MapType(key.type(), value.type(), new TypeOperators()), groups.isEmpty(), List.of(key, value));
     }
 
     /**
      * The type of a group of fields. Names that differ only in case are refused, since the reader would read one of two
      * such fields twice.
      */
-    private static Type row(GroupColumnIO group) {
+    private FileType row(GroupColumnIO group, ArrowField noted) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<RowType.Field> fields = new ArrayList<>();
+        List<FileType> parts = new ArrayList<>();
         for (int index = 0; index < group.getChildrenCount(); index++) {
             ColumnIO field = group.getChild(index);
             if (!names.add(field.getName())) {
-                throw new IllegalArgumentException(
-                        "column " + group.getName() + " has two fields named " + field.getName());
+                throw new Refusal("column " + group.getName() + " has two fields named " + field.getName());
             }
-            fields.add(RowType.field(field.getName(), of(field)));
+            parts.add(of(field, noted.child(index)));
+            fields.add(RowType.field(field.getName(), parts.getLast().type()));
         }
-        return RowType.from(fields);
+        return FileType.nested(RowType.from(fields), groups.isEmpty(), parts);
     }
 
-    private static IllegalArgumentException unsupported(org.apache.parquet.schema.Type column) {
-        return new IllegalArgumentException("column " + column.getName() + " has the type "
-                + column.getLogicalTypeAnnotation() + ", which cannot be loaded");
+    private FileType ofLeaf(PrimitiveColumnIO column, ArrowField noted) {
+        SchemaElement element = leaves.get(column.getId());
+        if (element.isSetLogicalType() && element.getLogicalType().isSetUNKNOWN()) {
+            return new FileType(VARCHAR, true, Meaning.Plain.NOTHING, List.of());
+        }
+        Leaf leaf = leaf(column, noted);
+        boolean isEmpty = groups.stream()
+                .map(group -> group.getColumns().get(column.getId()).getMeta_data())
+                .allMatch(ParquetTypes::hasOnlyNulls);
+        return new FileType(leaf.type(), isEmpty, leaf.meaning(), List.of());
     }
 
-    private static Type of(PrimitiveType column) {
-        return switch (column.getLogicalTypeAnnotation()) {
-            case null -> plain(column);
+    private static boolean hasOnlyNulls(ColumnMetaData chunk) {
+        return chunk.isSetStatistics()
+                && chunk.getStatistics().isSetNull_count()
+                && chunk.getStatistics().getNull_count() == chunk.getNum_values();
+    }
+
+    private record Leaf(Type type, Meaning meaning) {
+        Leaf(Type type) {
+            this(type, Meaning.Plain.AS_STORED);
+        }
+    }
+
+    private Leaf leaf(PrimitiveColumnIO column, ArrowField noted) {
+        PrimitiveType stored = column.getType().asPrimitiveType();
+        return switch (stored.getLogicalTypeAnnotation()) {
+            case null -> plain(column, noted);
             case LogicalTypeAnnotation.StringLogicalTypeAnnotation _,
                     LogicalTypeAnnotation.EnumLogicalTypeAnnotation _,
-                    LogicalTypeAnnotation.JsonLogicalTypeAnnotation _ -> VARCHAR;
-            case LogicalTypeAnnotation.DateLogicalTypeAnnotation _ -> DATE;
-            case LogicalTypeAnnotation.UUIDLogicalTypeAnnotation _ -> UUID;
-            case LogicalTypeAnnotation.TimeLogicalTypeAnnotation time
-            when time.getUnit() != LogicalTypeAnnotation.TimeUnit.NANOS -> TIME_MICROS;
-            case LogicalTypeAnnotation.DecimalLogicalTypeAnnotation decimal ->
-                createDecimalType(decimal.getPrecision(), decimal.getScale());
-            case LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp -> {
-                int digits = switch (timestamp.getUnit()) {
-                    case MILLIS -> 3;
-                    case MICROS -> 6;
-                    case NANOS -> 9;
-                };
-                yield timestamp.isAdjustedToUTC()
-                        ? createTimestampWithTimeZoneType(digits)
-                        : createTimestampType(digits);
-            }
-            case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer
-            when integer.isSigned() ->
-                integer.getBitWidth() == 8 ? TINYINT : integer.getBitWidth() == 16 ? SMALLINT : plain(column);
-            // The reader would turn the upper half of wider unsigned numbers negative.
-            case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer when integer.getBitWidth() <= 16 -> INTEGER;
+                    LogicalTypeAnnotation.JsonLogicalTypeAnnotation _ -> new Leaf(VARCHAR);
+            case LogicalTypeAnnotation.DateLogicalTypeAnnotation _ ->
+                hasOldCalendar("legacyDateTime", "3.0")
+                        ? new Leaf(DATE, new Meaning.OldCalendar(true))
+                        : new Leaf(DATE);
+            case LogicalTypeAnnotation.UUIDLogicalTypeAnnotation _ -> new Leaf(UUID);
+            case LogicalTypeAnnotation.Float16LogicalTypeAnnotation _ -> new Leaf(REAL, Meaning.Plain.HALF_FLOAT);
+            case LogicalTypeAnnotation.TimeLogicalTypeAnnotation time ->
+                time.getUnit() == LogicalTypeAnnotation.TimeUnit.NANOS
+                        ? new Leaf(TIME_NANOS, Meaning.Plain.NANOS_OF_DAY)
+                        : new Leaf(TIME_MICROS);
+            case LogicalTypeAnnotation.DecimalLogicalTypeAnnotation decimal
+            when decimal.getPrecision() <= Decimals.MAX_PRECISION ->
+                new Leaf(createDecimalType(decimal.getPrecision(), decimal.getScale()));
+            case LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp -> timestamp(column, timestamp, noted);
+            case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer -> integer(column, integer, noted);
             default -> throw unsupported(column);
         };
     }
 
-    private static Type plain(PrimitiveType column) {
-        return switch (column.getPrimitiveTypeName()) {
-            case BOOLEAN -> BOOLEAN;
-            case INT32 -> INTEGER;
-            case INT64 -> BIGINT;
-            case INT96 -> TIMESTAMP_NANOS;
-            case FLOAT -> REAL;
-            case DOUBLE -> DOUBLE;
-            case BINARY, FIXED_LEN_BYTE_ARRAY -> VARBINARY;
+    private Leaf integer(
+            PrimitiveColumnIO column, LogicalTypeAnnotation.IntLogicalTypeAnnotation integer, ArrowField noted) {
+        Leaf signed = plain(column, noted);
+        return switch (integer.getBitWidth()) {
+            case 8 -> new Leaf(integer.isSigned() ? TINYINT : INTEGER);
+            case 16 -> new Leaf(integer.isSigned() ? SMALLINT : INTEGER);
+            case 32 -> integer.isSigned() ? signed : new Leaf(BIGINT, Meaning.Plain.UNSIGNED_32);
+            default ->
+                integer.isSigned()
+                        ? signed
+                        : new Leaf(createDecimalType(UNSIGNED_64_DIGITS, 0), Meaning.Plain.UNSIGNED_64);
         };
+    }
+
+    private Leaf timestamp(
+            ColumnIO column, LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp, ArrowField noted) {
+        int digits = switch (timestamp.getUnit()) {
+            case MILLIS -> 3;
+            case MICROS -> 6;
+            case NANOS -> 9;
+        };
+        if (!timestamp.isAdjustedToUTC()) {
+            return new Leaf(createTimestampType(digits));
+        }
+        Type type = createTimestampWithTimeZoneType(digits);
+        if (hasOldCalendar("legacyDateTime", "3.0")) {
+            return new Leaf(type, oldCalendar());
+        }
+        return zone(column, noted)
+                .filter(zone -> !zone.equals(TimeZoneKey.UTC_KEY))
+                .map(zone -> new Leaf(type, new Meaning.Zoned(zone)))
+                .orElse(new Leaf(type));
+    }
+
+    private static Optional<TimeZoneKey> zone(ColumnIO column, ArrowField noted) {
+        try {
+            return noted.zone().filter(zone -> !zone.isEmpty()).map(TimeZoneKey::getTimeZoneKey);
+        } catch (TimeZoneNotSupportedException e) {
+            throw refusal(column, "is in the unknown time zone " + e.getZoneId());
+        }
+    }
+
+    private Leaf plain(PrimitiveColumnIO column, ArrowField noted) {
+        PrimitiveTypeName stored = column.getPrimitive();
+        boolean isWhole = stored == PrimitiveTypeName.INT32 || stored == PrimitiveTypeName.INT64;
+        noted.extension().filter(_ -> isWhole).ifPresent(name -> {
+            throw refusal(column, "holds " + name + " as bare numbers");
+        });
+        return switch (stored) {
+            case BOOLEAN -> new Leaf(BOOLEAN);
+            case INT32 -> new Leaf(INTEGER);
+            case INT64 ->
+                noted.durationUnit()
+                        .map(unit -> new Leaf(FileType.DURATION, new Meaning.Elapsed(unit)))
+                        .orElse(new Leaf(BIGINT));
+            case INT96 ->
+                hasOldCalendar("legacyINT96", "3.1")
+                        ? new Leaf(TIMESTAMP_NANOS, oldCalendar())
+                        : new Leaf(TIMESTAMP_NANOS);
+            case FLOAT -> new Leaf(REAL);
+            case DOUBLE -> new Leaf(DOUBLE);
+            case BINARY, FIXED_LEN_BYTE_ARRAY -> new Leaf(VARBINARY);
+        };
+    }
+
+    /** Spark marks the old calendar since the release that first had a choice. */
+    private boolean hasOldCalendar(String mark, String firstChoice) {
+        String release = notes.get(SPARK + "version");
+        return notes.containsKey(SPARK + mark)
+                || (release != null && release.matches("\\d\\..*") && release.compareTo(firstChoice) < 0);
+    }
+
+    private Meaning oldCalendar() {
+        return new Meaning.OldCalendar(
+                notes.getOrDefault(SPARK + "timeZone", "").matches("(Etc/)?(UTC|GMT)|Z|\\+00:00"));
+    }
+
+    private static Refusal unsupported(ColumnIO column) {
+        return refusal(column, "has the type " + column.getType().getLogicalTypeAnnotation());
+    }
+
+    private static Refusal refusal(ColumnIO column, String problem) {
+        return new Refusal("column " + String.join(".", column.getFieldPath()) + " " + problem
+                + ", which cannot be read; convert it where the file is written");
     }
 }

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
@@ -19,6 +20,7 @@ import org.apache.parquet.format.Util;
  * could ask for gigabytes. This checks the footer, and {@link ChunkInspection} the pages.
  */
 record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes bytes) {
+    private static final String ENCRYPTED = "it is encrypted, which Weft cannot read";
     private static final int TRAILER_BYTES = 8;
     private static final int DEPTH_MAX = 64;
     private static final int FIELDS_MAX = 20_000;
@@ -28,6 +30,9 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
         require(size >= TRAILER_BYTES, "it is too short");
         ByteBuffer trailer = read(size - TRAILER_BYTES, TRAILER_BYTES);
         int length = trailer.getInt();
+        if (trailer.equals(StandardCharsets.US_ASCII.encode("PARE"))) {
+            throw new Refusal(ENCRYPTED);
+        }
         require(trailer.equals(StandardCharsets.US_ASCII.encode("PAR1")), "it does not end like one");
         require(
                 length >= 0 && length <= Math.min(size - TRAILER_BYTES, ForeignParquet.FOOTER_BYTES_MAX),
@@ -35,11 +40,14 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
         long start = size - TRAILER_BYTES - length;
         long parsedBytes = length + ParquetLimits.holding(length, () -> weigh(read(start, length)));
         ParquetLimits.requireFit(parsedBytes, ParquetLimits.FILE_BYTES, "its footer is");
-        checkSchema(ParquetLimits.holding(
+        FileMetaData footer = ParquetLimits.holding(
                 parsedBytes,
                 () -> Util.readFileMetaData(
-                                new ByteArrayInputStream(read(start, length).array()), true)
-                        .getSchema()));
+                        new ByteArrayInputStream(read(start, length).array()), true));
+        if (footer.isSetEncryption_algorithm()) {
+            throw new Refusal(ENCRYPTED);
+        }
+        checkSchema(footer.getSchema());
         return parsedBytes;
     }
 
@@ -59,6 +67,10 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
         require(fields.size() <= FIELDS_MAX, "it has over " + FIELDS_MAX + " fields");
         Deque<Integer> childrenLeft = new ArrayDeque<>();
         for (SchemaElement field : fields) {
+            if (field.isSetLogicalType() && field.getLogicalType().getSetField() == null) {
+                throw new Refusal("column " + field.getName()
+                        + " has a type that Weft does not know; convert it where the file is written");
+            }
             if (!childrenLeft.isEmpty()) {
                 childrenLeft.push(childrenLeft.pop() - 1);
             }
@@ -83,6 +95,6 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
     }
 
     static IOException damaged(String how) {
-        return new IOException("not a sound Parquet file: " + how);
+        return new DamageException(how);
     }
 }

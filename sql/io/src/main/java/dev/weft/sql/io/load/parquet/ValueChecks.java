@@ -23,7 +23,7 @@ import java.util.function.IntPredicate;
 public final class ValueChecks {
     private ValueChecks() {}
 
-    /** @throws IllegalArgumentException if a value, at any depth, is not of the type */
+    /** @throws Refusal if a value, at any depth, is not of the type */
     public static void check(String column, Type type, Block values) {
         switch (type) {
             case ArrayType array ->
@@ -72,7 +72,7 @@ public final class ValueChecks {
     private static void require(String column, Block values, IntPredicate isSound, String flaw) {
         for (int position = 0; position < values.getPositionCount(); position++) {
             if (!values.isNull(position) && !isSound.test(position)) {
-                throw new IllegalArgumentException("column " + column + " has " + flaw);
+                throw new Refusal("column " + column + " has " + flaw);
             }
         }
     }
