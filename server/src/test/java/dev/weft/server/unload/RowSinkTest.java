@@ -37,7 +37,7 @@ final class RowSinkTest {
 
         var input = new ByteArrayInputStream(file.toByteArray());
         var cutter = csv
-                ? new CsvCutter("file", input, new CsvDialect(',', ""), Uploads.PIECE_BYTES_MAX)
+                ? new CsvCutter("file", input, new CsvDialect(','), Uploads.PIECE_BYTES_MAX)
                 : new LineCutter("file", input, Uploads.PIECE_BYTES_MAX);
         assertThat(cutter.next()).isPresent();
     }

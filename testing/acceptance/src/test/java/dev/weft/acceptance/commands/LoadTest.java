@@ -173,6 +173,39 @@ final class LoadTest {
     }
 
     @Test
+    void theFirstLineIsTheHeaderAndIsShownUnlessTheValuesConfirmIt() throws IOException {
+        Path words = write("words.csv", "Ann,red\nBob,blue\n");
+        assertThat(load("words", words).orThrow().out())
+                .contains("Loaded 1 rows", "with the names Ann, red.", "--columns");
+        assertThat(load("named", words, Path.of("--columns=name,colour"))
+                        .orThrow()
+                        .out())
+                .contains("Loaded 2 rows")
+                .doesNotContain("header");
+        assertThat(load("sure", write("sure.csv", "name,age,,\nBob,3,,\n"))
+                        .orThrow()
+                        .out())
+                .endsWith("Columns: name varchar, age bigint\n");
+    }
+
+    @Test
+    void numbersThatMayMeanSomethingElseAreKeptAsTextOrRefused() throws IOException {
+        Path stock = write("stock.csv", "pieces;price;dial\n1.250;3,50;+47\n980;12,00;+1\n;;\nNA;;\n");
+        assertThat(load("stock", stock).orThrow().out())
+                .contains("pieces varchar, price varchar, dial varchar")
+                .contains("'1.250' (" + stock + ", line 2)", "--decimal-mark comma.", "--codes-as-numbers")
+                .contains("1 rows of bare delimiters");
+
+        sql.execute("CREATE TABLE counted (pieces double, price varchar, dial varchar)");
+        assertThat(load("counted", stock).messages()).contains("line 2, column pieces: '1.250'", "--decimal-mark");
+        Path comma = Path.of("--decimal-mark=comma");
+        assertThat(load("priced", stock, comma).messages()).contains("line 5, column pieces: 'NA'", "--null NA");
+        load("priced", stock, comma, Path.of("--null=NA")).orThrow();
+        assertThat(sql.rows("TABLE priced ORDER BY dial LIMIT 2"))
+                .containsExactly(List.of(980L, 12.0, "+1"), List.of(1250L, 3.5, "+47"));
+    }
+
+    @Test
     void jsonKeysBecomeColumns() throws IOException {
         Path lines = write("a.txt", """
                 {"Id": 9007199254740993, "zip": "0123", "v": [0.5, 1]}
@@ -209,8 +242,6 @@ final class LoadTest {
         assertThat(load("wrong", Files.writeString(dir.resolve("bare.csv"), "a\n1\n", UTF_16LE))
                         .messages())
                 .contains("--encoding");
-        assertThat(load("wrong", write("headless.csv", "1,2\n3,4\n")).messages())
-                .contains("--columns");
         assertThat(sql.column("SHOW TABLES")).doesNotContain("wrong");
     }
 

@@ -6,7 +6,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,16 +124,30 @@ final class UnloadTest {
     }
 
     @Test
-    @KnownBug(value = "csv-cannot-show-that-it-has-a-header", failsWith = "looks like a value")
     void oddNamesComeBackIntoANewTableToo() {
-        unload("--query=SELECT 1 \"2025\", 2 \"2026\"", "years.csv").orThrow();
+        String query = """
+                SELECT * FROM (VALUES (BIGINT '1', 'NA', 'x' || chr(10) || '2,3,y'), (2, 'x', 'z'), (3, '2025', 'z'))
+                    t("2025", "a;b", "# c")""";
+        unload("--query=" + query, "years.csv").orThrow();
         assertThat(LocalCluster.shared()
                         .weft(
                                 "load",
                                 "unloading.years",
                                 dir.resolve("years.csv").toString())
+                        .orThrow()
+                        .out())
+                .contains("with the names 2025, a;b, # c.");
+        assertThat(sql.rows("TABLE years")).containsExactlyInAnyOrderElementsOf(sql.rows(query));
+    }
+
+    @Test
+    void parquetSaysWhichZonesItCannotKeep() {
+        assertThat(unload(
+                                "--query=SELECT TIMESTAMP '2026-03-01 10:00:00 UTC' u, ARRAY[TIMESTAMP '2026-03-01 10:00:00 Europe/Oslo'] o",
+                                "zones.parquet")
+                        .orThrow()
                         .messages())
-                .isEmpty();
+                .contains("cannot keep time zones", "in UTC for: o.");
     }
 
     @Test

@@ -1492,10 +1492,15 @@ final class OtherPeoplesFilesTest {
                         number == 0 ? file : Files.copy(usual, file), FileTime.fromMillis(1000L * number));
             }
             assertThat(lake.session().rows("TABLE t")).hasSize(41);
+            Files.setLastModifiedTime(
+                    lake.writeParquet("t/01.parquet", "SELECT 0.0049::decimal(12, 4) d, 4000000000::uinteger i"),
+                    FileTime.fromMillis(1000));
+            assertThat(lake.session().rows("SELECT CAST(d AS varchar), i FROM t WHERE d < 1"))
+                    .containsExactly(List.of("0.0049", 4_000_000_000L));
             Map<String, String> complaints = Map.of(
-                    "0.0049::decimal(12, 4) d", "decimal(12,4)",
-                    "4000000000::uinteger i", "cannot be read as Parquet",
-                    "{'a': 1, 'b': 2} r", "struct<a:int,b:int>");
+                    "TIMESTAMP '2020-01-01 10:00:00' i", "is timestamp(6) in 01.parquet",
+                    "INTERVAL 1 DAY i", "cannot be read as Parquet",
+                    "{'a': 1, 'b': 2} r", "is row(\"a\" integer, \"b\" integer) in 01.parquet");
             for (String odd : complaints.keySet()) {
                 Files.setLastModifiedTime(
                         lake.writeParquet("t/01.parquet", "SELECT " + odd), FileTime.fromMillis(1000));

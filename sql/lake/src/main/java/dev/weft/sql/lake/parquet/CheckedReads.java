@@ -58,35 +58,33 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
         Location location = Location.of(part.getPath());
         Supplier<ConnectorPageSource> checked = Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
-                    if (!file.hasRows()) {
-                        return EmptyPageSource::new;
-                    }
-                    var converted = new ConvertedColumns(
-                            part.getPath(), read, readings(location, file, (HiveTableHandle) table, read));
-                    List<HiveColumnHandle> stored = converted.stored();
-                    BiFunction<Integer, HiveSplit, ConnectorPageSource> open =
-                            (batchRows, range) -> hive.createPageSource(
-                                    transaction,
-                                    BatchLimit.of(batchRows, session),
-                                    range,
-                                    converted.unfiltered((HiveTableHandle) table),
-                                    credentials,
-                                    List.copyOf(stored),
-                                    converted.unfiltered(filter),
-                                    memory);
-                    int batchRows = file.check(
-                            ReadFields.byName(
-                                    stored.stream().map(CheckedReads::pathOf).toList()),
-                            part.getStart(),
-                            part.getStart() + part.getLength(),
-                            start -> RowGroups.isSkipped(open.apply(1, rowGroupAt(start, part))));
-                    return () -> CheckedValues.of(
-                            part.getPath(),
-                            read.stream()
-                                    .map(column -> new ColumnMetadata(column.getName(), column.getType()))
-                                    .toList(),
-                            converted.over(open.apply(batchRows, part)));
-                });
+            if (!file.hasRows()) {
+                return EmptyPageSource::new;
+            }
+            var converted =
+                    new ConvertedColumns(part.getPath(), read, readings(location, file, (HiveTableHandle) table, read));
+            List<HiveColumnHandle> stored = converted.stored();
+            BiFunction<Integer, HiveSplit, ConnectorPageSource> open = (batchRows, range) -> hive.createPageSource(
+                    transaction,
+                    BatchLimit.of(batchRows, session),
+                    range,
+                    converted.unfiltered((HiveTableHandle) table),
+                    credentials,
+                    List.copyOf(stored),
+                    converted.unfiltered(filter),
+                    memory);
+            int batchRows = file.check(
+                    ReadFields.byName(stored.stream().map(CheckedReads::pathOf).toList()),
+                    part.getStart(),
+                    part.getStart() + part.getLength(),
+                    start -> RowGroups.isSkipped(open.apply(1, rowGroupAt(start, part))));
+            return () -> CheckedValues.of(
+                    part.getPath(),
+                    read.stream()
+                            .map(column -> new ColumnMetadata(column.getName(), column.getType()))
+                            .toList(),
+                    converted.over(open.apply(batchRows, part)));
+        });
         return checked.get();
     }
 

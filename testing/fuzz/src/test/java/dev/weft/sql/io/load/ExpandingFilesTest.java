@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.CsvRows;
-import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.TextReader;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.connector.SourcePage;
@@ -124,9 +124,8 @@ final class ExpandingFilesTest {
         byte[] bytes = field.getBytes(StandardCharsets.US_ASCII);
         new TextReader(
                         new CsvRows(
-                                new CsvRecords("f", 1, bytes, bytes.length, true, new CsvDialect(',', "")),
-                                List.of("c")),
-                        DateOrder.UNKNOWN,
+                                new CsvRecords("f", 1, bytes, bytes.length, true, new CsvDialect(',')), List.of("c")),
+                        Conventions.PLAIN,
                         false)
                 .nextPage(List.of(type));
     }

@@ -8,11 +8,14 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.fuzz.Fuzzer;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.CsvRows;
+import dev.weft.sql.io.load.text.CsvSurvey;
 import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.DecimalMark;
 import dev.weft.sql.io.load.text.JsonRows;
 import dev.weft.sql.io.load.text.RecordCutter;
 import dev.weft.sql.io.load.text.TextException;
@@ -37,7 +40,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** These bytes come straight from a client. */
 final class UploadsFuzzTest {
-    private static final CsvDialect DIALECT = new CsvDialect(',', "NA");
+    private static final CsvDialect DIALECT = new CsvDialect(',');
+    private static final Conventions CONVENTIONS =
+            new Conventions(DateOrder.DMY, DecimalMark.POINT, List.of("NA"), false);
     private static final List<Type> TYPES = List.of(
             BIGINT,
             VARCHAR,
@@ -58,6 +63,7 @@ final class UploadsFuzzTest {
                 .run(input -> {
                     var cutter = new CsvCutter(
                             "f.csv", new ByteArrayInputStream(input), DIALECT, input.length % 2 == 0 ? 128 : 1 << 15);
+                    cutter.showTo(new CsvSurvey(cutter.header().size(), DIALECT, Conventions.PLAIN)::add);
                     List<Type> types = IntStream.range(0, cutter.header().size())
                             .mapToObj(column -> TYPES.get(column % TYPES.size()))
                             .toList();
@@ -80,17 +86,16 @@ final class UploadsFuzzTest {
                 .allocatingAtMost(64 << 20)
                 .run(input -> {
                     var keys = new JsonRows("f", 1, input, List.of(), Set.of());
-                    List<String> names = List.copyOf(new TextReader(keys, DateOrder.DMY, true)
-                            .guessTypes()
-                            .keySet());
+                    List<String> names = List.copyOf(
+                            new TextReader(keys, CONVENTIONS, true).guessTypes().keySet());
                     List<Type> types = IntStream.range(0, names.size())
                             .mapToObj(column -> TYPES.get(column % TYPES.size()))
                             .toList();
-                    var reader = new TextReader(new JsonRows("f", 1, input, names, Set.of("at")), DateOrder.DMY, true);
+                    var reader = new TextReader(new JsonRows("f", 1, input, names, Set.of("at")), CONVENTIONS, true);
                     while (reader.nextBadRow(types).isPresent()) {
                         // The test is only that it ends.
                     }
-                    new TextReader(new JsonRows("f", 1, input, List.of(), Set.of()), DateOrder.DMY, false).guessTypes();
+                    new TextReader(new JsonRows("f", 1, input, List.of(), Set.of()), CONVENTIONS, false).guessTypes();
                 });
     }
 
@@ -138,7 +143,7 @@ final class UploadsFuzzTest {
                         new CsvRecords(
                                 "f.csv", cut.firstLine(), cut.bytes().clone(), cut.bytes().length, true, DIALECT),
                         cutter.header()),
-                DateOrder.DMY,
+                CONVENTIONS,
                 false);
     }
 }

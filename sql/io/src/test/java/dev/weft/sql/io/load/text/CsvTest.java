@@ -28,9 +28,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class CsvTest {
-    private static final CsvDialect DIALECT = new CsvDialect(',', "NA");
+    private static final CsvDialect DIALECT = new CsvDialect(',');
+    private static final Conventions WITH_NA =
+            new Conventions(DateOrder.UNKNOWN, DecimalMark.UNKNOWN, List.of("NA"), false);
     private static final String AWKWARD =
-            "\uFEFFid,note\r\n1,\"two\nlines\"\r\n2,\"say \"\"hi\"\", ok\"\n\n3,\n4,\"\"\n5,5\" nail\n6,NA\n7,\"NA\"\r\n8,é";
+            "\uFEFFid,note\r\n1,\"two\nlines\"\r\n2,\"say \"\"hi\"\", ok\"\n  \n3,\r4,\"\"\n5,5\" nail\n6,NA\n7,\"NA\"\r\n8,é";
 
     @Test
     void readsTheSameWhereverTheFileIsCut() throws IOException {
@@ -48,9 +50,9 @@ final class CsvTest {
     @CsvSource(delimiter = '|', textBlock = """
             1         | column 2 (b): the header has 2 fields, but this record has 1
             1,2,3     | column 3: the header has 2 fields, but this record has 3
-            1,"2      | column 2: the quote is never closed
+            1,"2      | column 2: the quote is never closed; if the file quotes in another way, add --quotes none or --quotes backslash
             A,b       | column 1 (a): the header is repeated; give the files one by one instead of joining them
-            1,"2"3    | column 2: text follows the closing quote
+            1,"2"3    | column 2: text follows the closing quote; if the file quotes in another way, add --quotes none or --quotes backslash
             """)
     void refusesBrokenRecords(String record, String problem) {
         assertThatThrownBy(() -> read("a,b\n" + record, 100, VARCHAR, VARCHAR)).hasMessage("f.csv, line 2, " + problem);
@@ -154,7 +156,7 @@ final class CsvTest {
         for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
             byte[] bytes = cut.get().bytes();
             var records = new CsvRecords("f.csv", cut.get().firstLine(), bytes, bytes.length, true, DIALECT);
-            Page page = new TextReader(new CsvRows(records, cutter.header()), DateOrder.UNKNOWN, false)
+            Page page = new TextReader(new CsvRows(records, cutter.header()), WITH_NA, false)
                     .nextPage(Arrays.asList(types));
             for (int row = 0; page != null && row < page.getPositionCount(); row++) {
                 List<String> values = new ArrayList<>();

@@ -81,7 +81,7 @@ final class FieldParserTest {
             List<Integer> ids = new ArrayList<>();
             for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
                 var rows = new JsonRows("f", cut.get().firstLine(), cut.get().bytes(), List.of("id"), Set.of());
-                var page = new TextReader(rows, DateOrder.UNKNOWN, true).nextPage(List.of(INTEGER));
+                var page = new TextReader(rows, Conventions.PLAIN, true).nextPage(List.of(INTEGER));
                 for (int row = 0; page != null && row < page.getPositionCount(); row++) {
                     ids.add(INTEGER.getInt(page.getBlock(0), row));
                 }
@@ -111,7 +111,7 @@ final class FieldParserTest {
         byte[] text = "{\"a\": %1$s}\n{\"b\": %1$s}\n{\"a\": %1$s, \"b\": %1$s}\n"
                 .formatted(many)
                 .getBytes(UTF_8);
-        var reader = new TextReader(new JsonRows("f", 1, text, List.of("a", "b"), Set.of()), DateOrder.UNKNOWN, true);
+        var reader = new TextReader(new JsonRows("f", 1, text, List.of("a", "b"), Set.of()), Conventions.PLAIN, true);
 
         assertThat(reader.nextBadRow(List.of(rows, rows)).map(TextReader.BadRow::problem))
                 .hasValue("f, line 3, key b: the rows inside this record leave out more than a million fields");

@@ -1,0 +1,135 @@
+package dev.weft.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Parquet as other programs write it has the same values whether it is loaded or its folder is attached. */
+final class OrdinaryParquetTest {
+    private static final String OLD_SPARK = ", KV_METADATA {'org.apache.spark.version': '2.4.8'}";
+
+    @TempDir
+    private static Path dir;
+
+    private static Sql sql;
+
+    @BeforeAll
+    static void attach() {
+        sql = LocalCluster.shared().connectToNewSchema("ordinary");
+        sql.execute("CREATE CATALOG ordinary USING parquet WITH (location = '%s')".formatted(dir));
+    }
+
+    @AfterAll
+    static void detach() {
+        sql.execute("DROP CATALOG ordinary");
+        sql.close();
+    }
+
+    @Test
+    void emptyFilesCodecsAndUnsignedNumbersAreRead() throws IOException, SQLException {
+        copy("pyarrow-empty.parquet", "plain");
+        write("plain/a", "SELECT 4000000000::uinteger v FROM range(100)", ", COMPRESSION lz4_raw");
+        write("plain/b", "SELECT 18446744073709551615::ubigint v", ", COMPRESSION brotli");
+        hasRows(
+                "plain", "SELECT format('%s %s', v, count(*)) FROM $ WHERE v > 3000000000 GROUP BY v",
+                "4000000000 100", "18446744073709551615 1");
+    }
+
+    @Test
+    void dailyFilesGetTheTypesThatHoldThemAll() throws IOException, SQLException {
+        write("daily/1", "SELECT 3 n, NULL note, [1] l, DATE '2026-03-01' t, {'a': 1} r", "");
+        write(
+                "daily/2",
+                "SELECT 'x' note, 4.5::double n, [0.5::float] l, TIMESTAMP '2026-03-02 10:00:00' t, {'a': 2.25} r",
+                "");
+        hasRows(
+                "daily", "SELECT format('%s %s %s %s %s', n, note, l[1], t, r.a) FROM $ WHERE n >= 3",
+                "3.0 null 1.0 2026-03-01T00:00 1.00", "4.5 x 0.5 2026-03-02T10:00 2.25");
+
+        write("nulls/1", "SELECT NULL note, NULL t", "");
+        load("daily", "nulls").orThrow();
+        write("long/1", "SELECT 9007199254740993 n", "");
+        assertThat(load("daily", "long").messages()).contains("n holds a value that is not a valid double");
+        write("long/2", "SELECT 0.5::double n", "");
+        isRefused("long", "column n has 9007199254740993, which double cannot hold exactly");
+    }
+
+    @Test
+    void whatOnlyArrowNotesIsKeptOrRefused() throws IOException {
+        copy("pyarrow-noted.parquet", "noted");
+        hasRows(
+                "noted",
+                "SELECT format('%s|%s|%s|%s|%s', CAST(took AS varchar), hour(at), half, nothing, laps[1]) FROM $",
+                "1 00:00:03.500|1|1.5|null|-0 00:00:05.000");
+        assertThat(sql.value("SELECT typeof(took) FROM noted")).isEqualTo("interval day to second");
+        copy("pyarrow-period.parquet", "periods");
+        isRefused("periods", "column month holds pandas.period as bare numbers");
+    }
+
+    @Test
+    void sparksOldCalendarIsConvertedOrRefused() throws IOException, SQLException {
+        write("days/1", "SELECT DATE '1970-01-01' + unnest([-719164, -141428, -141427]) d", OLD_SPARK);
+        hasRows("days", "SELECT CAST(d AS varchar) FROM $", "0001-01-01", "1582-10-04", "1582-10-15");
+        assertThat(sql.rows("SELECT 1 FROM ordinary.main.days WHERE d = DATE '1582-10-04'"))
+                .hasSize(1);
+        write("times/1", "SELECT TIMESTAMPTZ '1800-01-01 00:00:00Z' t", OLD_SPARK);
+        isRefused("times", "before 1900 in Spark's old calendar");
+    }
+
+    @Test
+    void aFooterThatMakesNoSenseIsNoJavaError() throws IOException, SQLException {
+        write("garbled/1", "SELECT 1 v", ", KV_METADATA {'ARROW:schema': '/////wAAAAB/'}");
+        isRefused("garbled", "it is damaged, or uses a part of the Parquet format that Weft cannot read");
+    }
+
+    /** In the query, $ stands for the table. */
+    private static void hasRows(String table, String query, String... rows) {
+        load(table, table).orThrow();
+        for (String name : List.of(table, "ordinary.main." + table)) {
+            assertThat(sql.column(query.replace("$", name)))
+                    .as(name)
+                    .containsExactlyInAnyOrderElementsOf(Arrays.asList(rows));
+        }
+    }
+
+    private static void isRefused(String table, String complaint) {
+        assertThat(load(table, table).messages()).contains(complaint).hasLineCount(1);
+        assertThatThrownBy(() -> sql.run("TABLE ordinary.main." + table)).hasMessageContaining(complaint);
+    }
+
+    private static Command load(String table, String folder) {
+        return LocalCluster.shared()
+                .weft("load", "ordinary." + table, dir.resolve(folder).toString());
+    }
+
+    private static void copy(String resource, String table) throws IOException {
+        Files.copy(
+                Path.of("src/test/resources", resource),
+                Files.createDirectories(dir.resolve(table)).resolve(resource));
+    }
+
+    private static void write(String name, String query, String options) throws IOException, SQLException {
+        Path file = dir.resolve(name + ".parquet");
+        Files.createDirectories(file.getParent());
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duck.createStatement()) {
+            statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, options));
+        }
+    }
+}
