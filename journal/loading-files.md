@@ -41,7 +41,7 @@ The client peaked at 492 MB resident. In the other direction, `weft unload` peak
 ## Rightly, or not at all
 
 The first version took anything that was not Parquet for CSV, and nearly any text is valid CSV with one column. So JSON Lines loaded into a column named `{"a":1}`, a file without a header lost its first row,
-and the columns that Hive keeps in folders' names vanished. A file is now accepted only on evidence, and where two readings remain the user chooses with an option. The price is some needless refusals, such as a header of years.
+and the columns that Hive keeps in folders' names vanished. A file is now accepted only on evidence, and where two readings remain the user chooses with an option. The price is some needless refusals. The header is the exception: [no rule can find it](bugs/csv-cannot-show-that-it-has-a-header.md), so the first line is the header.
 
 A guessed type must keep every digit. "Fifteen digits or fewer" would have turned all that NumPy prints into text. The test is instead whether the binary number, printed with as many digits as the file has, gives the
 file's numeral again. Anything that a program printed from a double passes, and `9007199254740993` does not.
@@ -49,3 +49,25 @@ file's numeral again. Anything that a program printed from a double passes, and 
 Bad rows take a pass of their own before the load, which lists them for the client. Counting them during the load would have saved that pass, but the statement would have committed before anyone knew the total.
 
 `weft unload` speaks the client protocol itself. The JDBC driver reads up to 50,000 rows ahead whatever their width, which is no bound for a table of vectors.
+
+## Values that parse, but mean something else
+
+**The problem.** `1.250`, `01234`, two stray quotes and a Parquet duration all parse, and gave other values without a word. We knew from other loaders' public troubles, rebuilt with new rows, and
+from saving one small table in 74 ways: 32 gave the clean file's result before, and 38 after. Of the rest, most now get a note or a refusal that names the value. Two stay as they were: dates saved as
+a spreadsheet's serial numbers are integers, and `""` in a file that quotes everything is an empty text.
+
+**Where the evidence is gathered.** Only the last option was built; the others were set aside by argument.
+
+- Value by value on the workers is enough for `01234`, but not for `1.250` or `+47`, which depend on their neighbours. A file that made a table could then not be appended to it.
+- In the pass that guesses types. An append has no such pass, and that pass is about two fifths of a load's time above.
+- In the first megabyte, which misses a second file.
+- **In the client's cutter**, which sees every record anyway. `CsvSurvey` drops a column as soon as it is beyond doubt, and knows file and line for free.
+
+**Asking, not converting.** We could infer decimal commas, and read `NA` as NULL as pandas does. But `1,2` is also a list, and `NA` is Namibia. So a new table keeps a doubtful column as text and says why, as it does for dates.
+`NA` among numbers is refused, because text there is never what the user wants, and a model would train on it. Rows of bare commas are kept, since an unload writes a row of NULLs so.
+
+**What an unload constrains.** Each file of an unload must load without options, so every new doubt needs a form that the unload never writes. It quotes odd names, texts such as `NA`, and all fields of a row whose lines look like rows.
+Our first rule for stray quotes, that each line has the header's width, would also refuse `1,"hello` over `world, again"`, which is any file of reviews. Hence the tests for prose.
+
+**Parquet.** One `FileType` says what a column means, unites it with other files', and plans its conversion. Loads and attached folders share it. Hive's own coercions were not used, because they round without a word.
+A duration could have been a decimal of seconds, but that is again a bare number, and would be appended to a column of nanoseconds. Brotli and LZ4 come from libraries that were on the class path already.

@@ -76,19 +76,21 @@ final class GuessedTypes {
             return keptAsText(name, "its dates do not show which part is the day. Say so with --date-order dmy or mdy");
         }
         return guess.strayAmongNumbers()
-                .map(value -> keptAsText(name, value + " is no plain number" + advice(value)))
+                .map(value -> keptAsText(name, value + flawOf(value)))
                 .orElse(TEXT);
     }
 
-    private static String advice(Sighting stray) {
-        if (stray.value().matches("[-+]?\\d+(\\.\\d+)?")) {
-            return " but may be a code; if it is a number, add --codes-as-numbers";
+    private static String flawOf(Sighting stray) {
+        if (stray.value().matches("-?(0|[1-9]\\d{0,17})(\\.\\d+)?")) {
+            return " is in quotes or has too many digits; to load it as a number, create the table first";
         }
-        return TextReader.adviceOnMark(stray.value())
-                .orElse(
-                        stray.value().chars().anyMatch(Character::isDigit)
-                                ? ""
-                                : "; if it means NULL, add " + stray.asNull());
+        if (stray.value().matches("[-+]?\\d+(\\.\\d+)?")) {
+            return " may be a code; if it is a number, add --codes-as-numbers";
+        }
+        boolean hasDigits = stray.value().chars().anyMatch(Character::isDigit);
+        return " is no plain number"
+                + TextReader.adviceOnMark(stray.value())
+                        .orElse(hasDigits ? "" : "; if it means NULL, add " + stray.asNull());
     }
 
     private String keptAsText(String name, String reason) {

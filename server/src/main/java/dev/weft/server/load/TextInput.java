@@ -96,7 +96,8 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
                     .filter(format -> bytes.startsWith(format.getKey()))
                     .map(Map.Entry::getValue)
                     .findFirst()
-                    .orElse("binary, or text in an encoding that you must name with --encoding");
+                    .orElse(
+                            "binary, or text with zero bytes outside quotes; if those come from its encoding, name that with --encoding");
             throw new CommandException(file.name() + " cannot be loaded: it is " + kind);
         }
     }

@@ -63,7 +63,7 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
                 numbers++;
                 return;
             }
-            if (!isString && Numerals.isDressed(word)) {
+            if (Numerals.isDressed(word)) {
                 numbers++;
             } else {
                 words++;

@@ -15,13 +15,17 @@ final class NumberDoubts {
     private final List<Column> columns;
 
     private static final class Column {
-        boolean fitsComma = true;
+        boolean fitsComma;
         boolean fitsPoint = true;
         boolean hasWholes;
         boolean hasLastZero;
         boolean hasOnlyCodes = true;
         Optional<Sighting> grouped = Optional.empty();
         Optional<Sighting> code = Optional.empty();
+
+        Column(boolean isMarkUnknown) {
+            fitsComma = isMarkUnknown;
+        }
 
         boolean isSettled() {
             return !fitsComma && !hasOnlyCodes;
@@ -31,7 +35,9 @@ final class NumberDoubts {
     NumberDoubts(int width, char delimiter, Conventions conventions) {
         this.delimiter = delimiter;
         this.conventions = conventions;
-        columns = Stream.generate(Column::new).limit(width).toList();
+        columns = Stream.generate(() -> new Column(conventions.mark() == DecimalMark.UNKNOWN))
+                .limit(width)
+                .toList();
     }
 
     void add(CsvRecords record) {
@@ -86,7 +92,7 @@ final class NumberDoubts {
             return Optional.of(new CsvSurvey.Doubt(column.code.get(), TextReader.MAY_BE_CODE));
         }
         return column.grouped
-                .filter(_ -> conventions.mark() == DecimalMark.UNKNOWN && mayGroupThousands(column, isDeclared))
+                .filter(_ -> mayGroupThousands(column, isDeclared))
                 .map(value -> new CsvSurvey.Doubt(
                         value, "may have a point between its thousands; say which with --decimal-mark comma or point"));
     }

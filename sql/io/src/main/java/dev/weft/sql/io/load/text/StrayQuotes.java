@@ -29,11 +29,11 @@ final class StrayQuotes {
                 .toList();
         return lines.getFirst().size() >= width
                 && lines.stream().skip(1).allMatch(line -> line.size() == width)
-                && (delimiter == '\t' || !isProse(record, open, lines, width));
+                && (delimiter == '\t' || !isProse(open, lines, width));
     }
 
     /** A comma in a sentence has a space after it, and the words before it are unlike the values of a column of numbers. */
-    private static boolean isProse(String record, int open, List<List<String>> lines, int width) {
+    private static boolean isProse(int open, List<List<String>> lines, int width) {
         int quoted = (int) lines.getFirst().stream()
                 .takeWhile(field -> !field.contains("\""))
                 .count();
