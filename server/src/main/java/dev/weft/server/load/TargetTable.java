@@ -12,6 +12,7 @@ import dev.weft.sql.io.load.text.TypeGuess;
 import io.airlift.slice.Slices;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,8 +23,9 @@ import java.util.Objects;
  * The table to load into.
  *
  * @param types the types of its columns by name; empty if it is new
+ * @param spellings the names of those columns that have spaces around them, by the names that a file gives them
  */
-record TargetTable(String schema, String table, Map<String, String> types) {
+record TargetTable(String schema, String table, Map<String, String> types, Map<String, String> spellings) {
     static TargetTable find(String name, String usualSchema, StatementRunner statements) throws SQLException {
         List<String> parts = List.of(name.toLowerCase(Locale.ROOT).split("\\.", -1));
         if (parts.contains("")
@@ -38,7 +40,14 @@ record TargetTable(String schema, String table, Map<String, String> types) {
                 "SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = %s AND table_name = %s ORDER BY ordinal_position"
                         .formatted(literal(schema), literal(parts.getLast())),
                 row -> types.put(row.getString(1), row.getString(2)));
-        return new TargetTable(schema, parts.getLast(), types);
+        Map<String, String> spellings = new HashMap<>();
+        for (String column : List.copyOf(types.keySet())) {
+            if (!types.containsKey(column.strip())) {
+                spellings.put(column.strip(), column);
+                types.put(column.strip(), types.remove(column));
+            }
+        }
+        return new TargetTable(schema, parts.getLast(), types, spellings);
     }
 
     boolean isNew() {
@@ -59,9 +68,12 @@ record TargetTable(String schema, String table, Map<String, String> types) {
     String statement(InputFiles.Rows rows) {
         String name = identifier(schema) + "." + identifier(table);
         String columns = rows.columns().stream().map(Quoting::identifier).collect(joining(", "));
+        String spelled = rows.columns().stream()
+                .map(column -> identifier(spellings.getOrDefault(column, column)))
+                .collect(joining(", "));
         return isNew()
                 ? "CREATE TABLE %s AS SELECT %s FROM %s".formatted(name, columns, rows.from())
-                : "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(name, columns, columns, rows.from());
+                : "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(name, spelled, columns, rows.from());
     }
 
     /** The type of a column that folders name. */

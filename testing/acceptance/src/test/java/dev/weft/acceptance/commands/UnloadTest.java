@@ -111,7 +111,7 @@ final class UnloadTest {
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
             pivoted @ SELECT 'x' "name", 1 "2025", 2 "# of days" UNION ALL SELECT 'name', 3, 4
-            barred  @ SELECT 'x|y' "a|b"
+            barred  @ SELECT 'x|y' " a|b"
             recast  @ SELECT CAST(ROW(1, 'a b') AS json) j
             """)
     void oddNamesAndValuesComeBackIntoATableOfTheSameColumns(String table, String query) {

@@ -6,11 +6,9 @@ import dev.weft.sql.io.load.parquet.TooLargeException;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoInput;
-import io.trino.parquet.ParquetCorruptionException;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
-import org.apache.parquet.ParquetRuntimeException;
 
 /** Opens a catalog's Parquet files for Weft's own checks. */
 public final class Footers {
@@ -36,14 +34,14 @@ public final class Footers {
                         StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
                         "%s cannot be read: %s. Write it with smaller row groups, or give the nodes more memory"
                                 .formatted(file.path(), e.getMessage()));
-            } catch (IllegalArgumentException
-                    | IllegalStateException
-                    | IndexOutOfBoundsException
-                    | ParquetRuntimeException
-                    | ParquetCorruptionException e) {
-                throw new TrinoException(
-                        StandardErrorCode.NOT_SUPPORTED,
-                        file.path() + " cannot be read as Parquet: " + Refusal.explain(e));
+            } catch (IOException | RuntimeException e) {
+                if (Refusal.isOfContent(e)) {
+                    throw new TrinoException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            file.path() + " cannot be read as Parquet: " + Refusal.explain(e),
+                            e);
+                }
+                throw e;
             }
         });
     }

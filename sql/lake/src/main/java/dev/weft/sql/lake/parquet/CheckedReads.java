@@ -61,8 +61,7 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
             if (!file.hasRows()) {
                 return EmptyPageSource::new;
             }
-            var converted =
-                    new ConvertedColumns(part.getPath(), read, readings(location, file, (HiveTableHandle) table, read));
+            var converted = new ConvertedColumns(read, readings(location, file, (HiveTableHandle) table, read));
             List<HiveColumnHandle> stored = converted.stored();
             BiFunction<Integer, HiveSplit, ConnectorPageSource> open = (batchRows, range) -> hive.createPageSource(
                     transaction,

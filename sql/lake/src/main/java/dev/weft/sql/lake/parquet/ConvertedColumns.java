@@ -1,10 +1,7 @@
 package dev.weft.sql.lake.parquet;
 
-import static dev.weft.sql.lake.parquet.TableFiles.refusal;
-
 import com.google.common.reflect.Reflection;
 import dev.weft.sql.io.load.parquet.FileType;
-import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.spi.Overlay;
 import io.trino.plugin.hive.HiveColumnHandle;
 import io.trino.plugin.hive.HiveColumnProjectionInfo;
@@ -27,7 +24,7 @@ import java.util.Map;
  * @param wanted what the statement reads
  * @param readings by name, of the columns that need a conversion
  */
-record ConvertedColumns(String file, List<HiveColumnHandle> wanted, Map<String, FileType.Reading> readings) {
+record ConvertedColumns(List<HiveColumnHandle> wanted, Map<String, FileType.Reading> readings) {
     /** What to ask Hive for. A field of a converted column is taken from the whole of it. */
     List<HiveColumnHandle> stored() {
         return wanted.stream().map(this::stored).distinct().toList();
@@ -80,17 +77,13 @@ record ConvertedColumns(String file, List<HiveColumnHandle> wanted, Map<String, 
         if (reading == null) {
             return stored;
         }
-        try {
-            Block values = reading.apply(stored);
-            for (int field : column.getHiveColumnProjectionInfo()
-                    .map(HiveColumnProjectionInfo::getDereferenceIndices)
-                    .orElse(List.of())) {
-                values = RowBlock.getRowFieldsFromBlock(values).get(field);
-            }
-            return values;
-        } catch (Refusal e) {
-            throw refusal(file + " cannot be read: " + e.getMessage());
+        Block values = reading.apply(stored);
+        for (int field : column.getHiveColumnProjectionInfo()
+                .map(HiveColumnProjectionInfo::getDereferenceIndices)
+                .orElse(List.of())) {
+            values = RowBlock.getRowFieldsFromBlock(values).get(field);
         }
+        return values;
     }
 
     private boolean isConverted(ColumnHandle column) {
