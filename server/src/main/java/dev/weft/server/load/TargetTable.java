@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Quoting;
 import dev.weft.sql.io.load.text.DateOrder;
-import dev.weft.sql.io.load.text.Numerals;
+import dev.weft.sql.io.load.text.NumberForms;
 import dev.weft.sql.io.load.text.TypeGuess;
 import io.airlift.slice.Slices;
 import java.sql.SQLException;
@@ -94,7 +94,7 @@ record TargetTable(String schema, String table, Map<String, String> types, Map<S
         String type = TypeGuess.bestType(guesses, DateOrder.UNKNOWN);
         boolean plainDates =
                 type.equals("date") && values.stream().allMatch(value -> value.matches("\\d{4}-\\d\\d-\\d\\d"));
-        boolean codes = values.stream().map(Slices::utf8Slice).anyMatch(Numerals::mayBeCode);
+        boolean codes = values.stream().map(Slices::utf8Slice).anyMatch(NumberForms::mayBeCode);
         return plainDates || !codes && type.matches("boolean|bigint|double") ? type : "varchar";
     }
 }

@@ -51,7 +51,7 @@ public final class ColumnConversion {
     private final String column;
     private final Type inFile;
     private final Type inTable;
-    private final Step whole;
+    private final ValueStep whole;
 
     /** @throws Refusal if INSERT would give the values another meaning */
     public ColumnConversion(String column, Type inFile, Type inTable) {
@@ -76,13 +76,13 @@ public final class ColumnConversion {
         }
     }
 
-    private Step step(Type from, Type to) {
+    private ValueStep step(Type from, Type to) {
         if (from.equals(to)) {
-            return new Step(from, Optional.empty());
+            return new ValueStep(from, Optional.empty());
         }
         if (from instanceof VarcharType && KEPT_AS_TEXT.contains(to.getBaseName())) {
             FieldParser parser = FieldParser.of(to, DateOrder.UNKNOWN);
-            return new Step(to, Optional.of((values, at, out) -> parser.parse(from.getSlice(values, at), out)));
+            return new ValueStep(to, Optional.of((values, at, out) -> parser.parse(from.getSlice(values, at), out)));
         }
         // INSERT matches the fields of a row by position, and takes a time without a zone to be in the client's zone.
         boolean nested =
@@ -112,24 +112,24 @@ public final class ColumnConversion {
         }
         return holdsOnlyWholes(to) && !holdsOnlyWholes(from)
                 ? checking(from, (values, at) -> isWhole(from, values, at))
-                : new Step(from, Optional.empty());
+                : new ValueStep(from, Optional.empty());
     }
 
-    private static Step checking(Type type, Check check) {
-        return new Step(type, Optional.of((values, at, out) -> {
+    private static ValueStep checking(Type type, Check check) {
+        return new ValueStep(type, Optional.of((values, at, out) -> {
             if (!check.passes(values, at)) {
                 throw new IllegalArgumentException();
             }
-            Step.copyAsItIs(values, at, out);
+            ValueStep.copyAsItIs(values, at, out);
         }));
     }
 
-    private Step nested(Type from, Type to) {
-        List<Step> parts = IntStream.range(0, StoredType.parts(from).size())
+    private ValueStep nested(Type from, Type to) {
+        List<ValueStep> parts = IntStream.range(0, StoredType.parts(from).size())
                 .mapToObj(index -> step(
                         StoredType.parts(from).get(index), StoredType.parts(to).get(index)))
                 .toList();
-        return Step.nested(from, parts);
+        return ValueStep.nested(from, parts);
     }
 
     private static boolean hasZone(Type type) {

@@ -37,11 +37,11 @@ public record FileType(Type type, boolean isEmpty, Meaning meaning, List<FileTyp
         }
     }
 
-    private record Plan(Type stored, Step step) {}
+    private record Plan(Type stored, ValueStep step) {}
 
     static FileType nested(Type shape, boolean isEmpty, List<FileType> parts) {
         return new FileType(
-                Step.withParts(shape, parts.stream().map(FileType::type).toList()),
+                ValueStep.withParts(shape, parts.stream().map(FileType::type).toList()),
                 isEmpty,
                 Meaning.Plain.AS_STORED,
                 parts);
@@ -78,7 +78,7 @@ public record FileType(Type type, boolean isEmpty, Meaning meaning, List<FileTyp
         if (isEmpty || parts.isEmpty() || !hasShapeOf(table)) {
             return isEmpty ? table : type;
         }
-        return Step.withParts(
+        return ValueStep.withParts(
                 type,
                 IntStream.range(0, parts.size())
                         .mapToObj(index -> parts.get(index)
@@ -117,18 +117,19 @@ public record FileType(Type type, boolean isEmpty, Meaning meaning, List<FileTyp
         if (plans.size() < parts.size()) {
             return Optional.empty();
         }
-        Type stored = Step.withParts(wanted, plans.stream().map(Plan::stored).toList());
+        Type stored =
+                ValueStep.withParts(wanted, plans.stream().map(Plan::stored).toList());
         return Optional.of(new Plan(
-                stored, Step.nested(stored, plans.stream().map(Plan::step).toList())));
+                stored, ValueStep.nested(stored, plans.stream().map(Plan::step).toList())));
     }
 
     private Plan planOfValue(String column, Type wanted) {
         Type stored = !isEmpty && readerRescalesTo(wanted) ? wanted : meaning.stored(type);
         if (meaning == Meaning.Plain.AS_STORED && stored.equals(wanted)) {
-            return new Plan(stored, new Step(wanted, Optional.empty()));
+            return new Plan(stored, new ValueStep(wanted, Optional.empty()));
         }
         boolean isAlike = Scalars.areAlike(type, wanted);
-        return new Plan(stored, new Step(wanted, Optional.of((values, at, out) -> {
+        return new Plan(stored, new ValueStep(wanted, Optional.of((values, at, out) -> {
             Object value = Scalars.read(stored, values, at);
             try {
                 if (!isAlike) {

@@ -59,11 +59,11 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
             Slice numeral = conventions.numeral(word, form);
             types = TypeGuess.narrow(isString ? types & TypeGuess.OF_STRINGS : types, text, numeral);
             if (TypeGuess.allowsNumbers(types)
-                    || (!isString && Numerals.isPlain(numeral) && !Numerals.isCode(numeral))) {
+                    || (!isString && NumberForms.isPlain(numeral) && !NumberForms.isCode(numeral))) {
                 numbers++;
                 return;
             }
-            if (Numerals.isDressed(word)) {
+            if (NumberForms.isDressed(word)) {
                 numbers++;
             } else {
                 words++;

@@ -28,7 +28,7 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
     public static boolean mayMeanNull(Slice text) {
         return text.length() > 0
                 && text.length() <= MISSING_BYTES_MAX
-                && !Numerals.isDigit(text.getByte(text.length() - 1))
+                && !NumberForms.isDigit(text.getByte(text.length() - 1))
                 && MISSING.contains(text.toStringAscii().strip().toLowerCase(Locale.ROOT));
     }
 
@@ -45,6 +45,6 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
         }
         String text = field.toStringUtf8().strip();
         text = marked ? mark.plain(text) : text;
-        return Slices.utf8Slice(codesAreNumbers ? Numerals.withoutPadding(text) : text);
+        return Slices.utf8Slice(codesAreNumbers ? NumberForms.withoutPadding(text) : text);
     }
 }

@@ -51,11 +51,11 @@ final class NumberDoubts {
     }
 
     private void add(Column column, Slice word, CsvRecords record) {
-        if (Numerals.afterDigits(word, 0) == word.length()) {
+        if (NumberForms.afterDigits(word, 0) == word.length()) {
             column.hasWholes |= word.length() > 0;
-        } else if (Numerals.mayBeCode(word)) {
+        } else if (NumberForms.mayBeCode(word)) {
             column.code = column.code.or(() -> Optional.of(record.sighting(word)));
-        } else if (Numerals.isPlain(word) && word.indexOfByte('.') < 0) {
+        } else if (NumberForms.isPlain(word) && word.indexOfByte('.') < 0) {
             column.hasWholes = true;
             column.hasOnlyCodes = false;
         } else if (word.indexOfByte('.') >= 0 || word.indexOfByte(',') >= 0 || !column.fitsComma) {

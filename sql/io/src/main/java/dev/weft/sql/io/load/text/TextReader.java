@@ -164,9 +164,9 @@ public final class TextReader {
     private boolean changesCode(Slice numeral, Type type, TextRows.Form form) {
         return !conventions.codesAreNumbers()
                 && form != TextRows.Form.FOLDER
-                && (Numerals.isCode(numeral)
-                        || Numerals.isTooLongFor(type, numeral)
-                        || form == TextRows.Form.JSON_STRING && Numerals.mayBeCode(numeral));
+                && (NumberForms.isCode(numeral)
+                        || NumberForms.isTooLongFor(type, numeral)
+                        || form == TextRows.Form.JSON_STRING && NumberForms.mayBeCode(numeral));
     }
 
     private static boolean isNumber(Type type) {

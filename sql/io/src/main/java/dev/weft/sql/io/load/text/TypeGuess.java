@@ -172,7 +172,7 @@ public enum TypeGuess {
     /** An identifier that is too long for a BIGINT is a code too. */
     private static boolean isCode(String text) {
         return (text.startsWith("0") || text.startsWith("+") || text.startsWith("-0"))
-                        && Numerals.isCode(Slices.utf8Slice(text))
+                        && NumberForms.isCode(Slices.utf8Slice(text))
                 || text.length() > 18 && isLongInteger(text) && Longs.tryParse(text) == null;
     }
 

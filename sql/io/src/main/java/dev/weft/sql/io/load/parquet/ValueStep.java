@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  *
  * @param copier empty if the values need neither
  */
-record Step(Type result, Optional<Copier> copier) {
+record ValueStep(Type result, Optional<Copier> copier) {
     private static final TypeOperators OPERATORS = new TypeOperators();
 
     interface Copier {
@@ -43,13 +43,13 @@ record Step(Type result, Optional<Copier> copier) {
         if (values.isNull(position)) {
             out.appendNull();
         } else {
-            copier.orElse(Step::copyAsItIs).copy(values, position, out);
+            copier.orElse(ValueStep::copyAsItIs).copy(values, position, out);
         }
     }
 
-    static Step nested(Type from, List<Step> parts) {
+    static ValueStep nested(Type from, List<ValueStep> parts) {
         if (parts.stream().allMatch(part -> part.copier().isEmpty())) {
-            return new Step(from, Optional.empty());
+            return new ValueStep(from, Optional.empty());
         }
         return switch (from) {
             case ArrayType array -> arrayStep(array, parts.getFirst());
@@ -71,17 +71,17 @@ record Step(Type result, Optional<Copier> copier) {
         };
     }
 
-    private static Step arrayStep(ArrayType from, Step element) {
+    private static ValueStep arrayStep(ArrayType from, ValueStep element) {
         Copier copier = (values, at, out) -> ((ArrayBlockBuilder) out).buildEntry(entry -> {
             Block elements = from.getObject(values, at);
             for (int index = 0; index < elements.getPositionCount(); index++) {
                 element.copy(elements, index, entry);
             }
         });
-        return new Step(withParts(from, List.of(element.result())), Optional.of(copier));
+        return new ValueStep(withParts(from, List.of(element.result())), Optional.of(copier));
     }
 
-    private static Step mapStep(MapType from, Step key, Step value) {
+    private static ValueStep mapStep(MapType from, ValueStep key, ValueStep value) {
         Copier copier = (values, at, out) -> ((MapBlockBuilder) out)
                 .strictNotDistinctFrom()
                 .buildEntry((keysOut, valuesOut) -> {
@@ -91,17 +91,18 @@ record Step(Type result, Optional<Copier> copier) {
                         value.copy(map.getRawValueBlock(), map.getRawOffset() + index, valuesOut);
                     }
                 });
-        return new Step(withParts(from, List.of(key.result(), value.result())), Optional.of(copier));
+        return new ValueStep(withParts(from, List.of(key.result(), value.result())), Optional.of(copier));
     }
 
-    private static Step rowStep(RowType from, List<Step> fields) {
+    private static ValueStep rowStep(RowType from, List<ValueStep> fields) {
         Copier copier = (values, at, out) -> ((RowBlockBuilder) out).buildEntry(entry -> {
             SqlRow row = from.getObject(values, at);
             for (int index = 0; index < fields.size(); index++) {
                 fields.get(index).copy(row.getRawFieldBlock(index), row.getRawIndex(), entry.get(index));
             }
         });
-        return new Step(withParts(from, fields.stream().map(Step::result).toList()), Optional.of(copier));
+        return new ValueStep(
+                withParts(from, fields.stream().map(ValueStep::result).toList()), Optional.of(copier));
     }
 
     static void copyAsItIs(Block values, int position, BlockBuilder out) {

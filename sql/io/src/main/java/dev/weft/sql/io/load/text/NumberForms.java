@@ -7,7 +7,7 @@ import io.trino.spi.type.Type;
 import java.util.regex.Pattern;
 
 /** Tells numbers from the codes that look like them. The tests on slices run for every field, so they read its bytes once. */
-public final class Numerals {
+public final class NumberForms {
     private static final int PHONE_DIGITS_MIN = 8;
     private static final int REAL_DIGITS = 7;
     private static final int DOUBLE_DIGITS = 15;
@@ -16,7 +16,7 @@ public final class Numerals {
     private static final Pattern DRESSED = Pattern.compile(
             "[-+\u2212(]?\\p{Sc}? ?[-\u2212]?\\p{Nd}[\\p{Nd}.,\uff0e'\u2019\\h]*+(?:[-)%\\p{Sc}]|(?<=\\h)[\\p{L}\u00b0/]{1,4})?");
 
-    private Numerals() {}
+    private NumberForms() {}
 
     /** Whether a number would drop what the text says, as with the postal code 01234 or the telephone number +4712345678. */
     static boolean isCode(Slice text) {
