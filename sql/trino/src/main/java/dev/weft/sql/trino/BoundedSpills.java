@@ -4,8 +4,10 @@ import static io.trino.spi.StandardErrorCode.EXCEEDED_SPILL_LIMIT;
 import static io.trino.spi.StandardErrorCode.OUT_OF_SPILL_SPACE;
 
 import com.google.inject.Inject;
+import com.google.inject.Provider;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.sql.trino.heap.SplitAllocation;
+import dev.weft.sql.trino.reuse.SharedResults;
 import io.trino.FeaturesConfig;
 import io.trino.memory.context.LocalMemoryContext;
 import io.trino.operator.SpillContext;
@@ -74,6 +76,28 @@ final class BoundedSpills implements SingleStreamSpillerFactory {
             }));
         };
         return files.create(types, bounded, memory, parallel);
+    }
+
+    /** Holds the spools of shared results to the same reserve, and counts them among the node's spills. */
+    record OfSharedResults(
+            BoundedSpills spills, LocalSpillManager all, FeaturesConfig config, BlockEncodingSerde blocks)
+            implements Provider<SharedResults> {
+        @Inject
+        OfSharedResults {}
+
+        @Override
+        public SharedResults get() {
+            return new SharedResults(config.getSpillerSpillPaths().getFirst(), this::count, blocks);
+        }
+
+        private void count(long bytes) {
+            if (bytes > 0) {
+                spills.admit(bytes, Optional.empty());
+                all.getSpillSpaceTracker().reserve(bytes);
+            } else {
+                all.getSpillSpaceTracker().free(-bytes);
+            }
+        }
     }
 
     private void admit(long bytes, Optional<QueryId> owner) {

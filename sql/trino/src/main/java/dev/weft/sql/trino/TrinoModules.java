@@ -60,12 +60,14 @@ import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.nodes.WarmNodeSelector;
 import dev.weft.sql.trino.nodes.WorkerWait;
 import dev.weft.sql.trino.plan.BarrierStatistics;
+import dev.weft.sql.trino.plan.OneResult;
 import dev.weft.sql.trino.plan.Optimizers;
 import dev.weft.sql.trino.plan.RepeatableProperty;
 import dev.weft.sql.trino.plan.RestartableProcedures;
 import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
+import dev.weft.sql.trino.reuse.SharedResults;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.DrainedGate;
 import dev.weft.sql.trino.web.ListeningClients;
@@ -168,6 +170,10 @@ final class TrinoModules {
             binder.bind(SingleStreamSpillerFactory.class)
                     .to(BoundedSpills.class)
                     .in(Singleton.class);
+            binder.bind(BoundedSpills.class).in(Singleton.class);
+            binder.bind(SharedResults.class)
+                    .toProvider(BoundedSpills.OfSharedResults.class)
+                    .in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(QueryInspector.class).in(Singleton.class);
             binder.bind(TpchTextRelease.class).in(Singleton.class);
@@ -265,6 +271,7 @@ final class TrinoModules {
                 .in(Singleton.class);
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(AnalyzerFactory.class).to(AssignmentAnalyzers.class).in(Singleton.class);
+        binder.bind(OneResult.class).in(Singleton.class);
         binder.bind(ViewBarriers.class).in(Singleton.class);
         binder.bind(ComposableStatsCalculator.class).in(Singleton.class);
         binder.bind(StatsCalculator.class).to(BarrierStatistics.class).in(Singleton.class);

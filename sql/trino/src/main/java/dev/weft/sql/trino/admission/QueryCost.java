@@ -4,6 +4,7 @@ import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.read.SmallScan;
 import dev.weft.sql.trino.attach.AttachedCatalogManager;
+import dev.weft.sql.trino.reuse.SharedResultHandle;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
@@ -50,7 +51,8 @@ final class QueryCost {
     private static double rows(PlanNode node, TableStatsProvider tables) {
         return switch (node) {
             case TableScanNode scan -> rowsScanned(scan, tables);
-            case TableFunctionProcessorNode function ->
+            case TableFunctionProcessorNode function
+            when !(function.getHandle().functionHandle() instanceof SharedResultHandle) ->
                 function.getName().equals(Command.ROUTINE) ? 0 : Double.POSITIVE_INFINITY;
             case JoinNode join
             when join.getCriteria().isEmpty() ->

@@ -11,6 +11,7 @@ import com.google.inject.Inject;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.HeapAlarm;
 import dev.weft.sql.preempt.Stops;
+import dev.weft.sql.trino.reuse.SharedResultHandle;
 import io.airlift.slice.Slice;
 import io.trino.connector.CatalogServiceProvider;
 import io.trino.metadata.FunctionManager;
@@ -19,6 +20,7 @@ import io.trino.metadata.LanguageFunctionManager;
 import io.trino.metadata.LanguageFunctionProvider;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.metadata.ResolvedFunction;
+import io.trino.metadata.TableFunctionHandle;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
@@ -28,6 +30,7 @@ import io.trino.spi.function.FunctionProvider;
 import io.trino.spi.function.InvocationConvention;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.function.ScalarFunctionImplementation;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.FixedWidthType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.StandardTypes;
@@ -116,6 +119,14 @@ public final class GuardedFunctions extends FunctionManager {
                 .bindTo(guard);
         forgetStop = lookup.findStatic(Stops.class, "forget", methodType(void.class));
         repeatStop = lookup.findStatic(Stops.class, "repeat", methodType(void.class));
+    }
+
+    /** A shared result belongs to no catalog, and has an operator of its own. */
+    @Override
+    public TableFunctionProcessorProvider getTableFunctionProcessorProvider(TableFunctionHandle function) {
+        return function.functionHandle() instanceof SharedResultHandle
+                ? new TableFunctionProcessorProvider() {}
+                : super.getTableFunctionProcessorProvider(function);
     }
 
     @Override

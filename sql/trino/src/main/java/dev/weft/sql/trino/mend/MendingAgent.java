@@ -51,6 +51,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "JsonMends",
             "JsonPathMends",
             "ListingMends",
+            "NamedQueryMends",
             "ParquetMends",
             "PlanMends",
             "SyntaxMends",

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.nodes;
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.reuse.SharedResults;
 import io.airlift.slice.XxHash64;
 import io.trino.Session;
 import io.trino.execution.RemoteTask;
@@ -31,13 +32,16 @@ import java.util.stream.Collectors;
  *
  * @param narrow whether all that follows the scans is so little that the gateway does it
  * @param avoidsGateway whether its disk is full or failing. Trino cannot do without it, but it should not write or spill
+ * @param sharesResults whether the statement has {@link SharedResults}, whose uses must all meet on the gateway
  */
-public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avoidsGateway) implements NodeSelector {
+public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avoidsGateway, boolean sharesResults)
+        implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
     public record Factory(
             UniformNodeSelectorFactory uniform,
             SmallStatements small,
+            SharedResults shared,
             NodeWarmup warmup,
             InternalNode gateway,
             ClusterNode cluster)
@@ -58,7 +62,8 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avo
             if (avoid && all.allNodes().contains(gateway)) {
                 leaveOutGateway(all);
             }
-            return new WarmNodeSelector(all, small.isNarrow(session.getQueryId()), avoid);
+            return new WarmNodeSelector(
+                    all, small.isNarrow(session.getQueryId()), avoid, shared.areUsedBy(session.getQueryId()));
         }
 
         /** A selector can give coordinators only the work that no other node can do. It is told that this is the only one. */
@@ -82,7 +87,7 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avo
     @Override
     public List<InternalNode> selectRandomNodes(int limit) {
         InternalNode gateway = selectCurrentNode();
-        if ((limit == 1 || narrow) && !avoidsGateway) {
+        if ((limit == 1 || narrow) && !avoidsGateway || limit == 1 && sharesResults) {
             return List.of(gateway);
         }
         // Each gateway ranks the workers differently, and so has its own favourites.

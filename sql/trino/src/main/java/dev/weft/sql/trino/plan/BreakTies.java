@@ -44,7 +44,7 @@ record BreakTies() implements PlanOptimizer {
     /** The function whose rows a scan numbers by a key that only copies share. */
     static final String KEYED_COPIES = "feed_repeats";
 
-    private static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+    static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
     private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
     private static final Set<String> BY_POSITION_IN_FRAME = Set.of("first_value", "last_value", "nth_value");
 

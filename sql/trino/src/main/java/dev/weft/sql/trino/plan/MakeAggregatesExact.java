@@ -54,10 +54,7 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         return PlanRewrite.bottomUp(plan, node -> switch (node) {
-            case AggregationNode aggregation ->
-                AggregationNode.builderFrom(aggregation)
-                        .setAggregations(Maps.transformValues(aggregation.getAggregations(), this::exact))
-                        .build();
+            case AggregationNode aggregation -> exact(aggregation);
             case WindowNode window ->
                 new WindowNode(
                         window.getId(),
@@ -68,6 +65,30 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
                         window.getPreSortedOrderPrefix());
             default -> node;
         });
+    }
+
+    AggregationNode exact(AggregationNode node) {
+        return AggregationNode.builderFrom(node)
+                .setAggregations(Maps.transformValues(node.getAggregations(), this::exact))
+                .build();
+    }
+
+    /** Whether an aggregate rounds at each row, and has a version that rounds only once. */
+    static boolean hasExactVersion(ResolvedFunction function) {
+        String name = function.name().functionName();
+        Type result = function.signature().getReturnType();
+        boolean summedInADouble = name.equals("avg") && result.equals(INTERVAL_DAY_TIME);
+        return summedInADouble || ARITHMETIC.contains(name) && (result.equals(DOUBLE) || result.equals(REAL));
+    }
+
+    static boolean ignoresOrder(ResolvedFunction function) {
+        String name = function.name().functionName();
+        Type result = function.signature().getReturnType();
+        // The other sums are of integers, decimals and intervals, which lose nothing, or of matrices and NUMBERs, which
+        // do.
+        return ARITHMETIC.contains(name) && !hasExactVersion(function) && result.isOrderable() && !result.equals(NUMBER)
+                || ORDER_FREE.contains(name)
+                || name.startsWith(EXACT);
     }
 
     private Aggregation exact(Aggregation call) {
@@ -96,18 +117,12 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private ResolvedFunction exact(ResolvedFunction function, boolean ordered) {
         String name = function.name().functionName();
         Type result = function.signature().getReturnType();
-        boolean summedInADouble = name.equals("avg") && result.equals(INTERVAL_DAY_TIME);
-        if (summedInADouble || ARITHMETIC.contains(name) && (result.equals(DOUBLE) || result.equals(REAL))) {
+        if (hasExactVersion(function)) {
             return metadata.resolveBuiltinFunction(
                     EXACT + name,
                     TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
         }
-        // The other sums are of integers, decimals and intervals, which lose nothing, or of matrices and NUMBERs, which
-        // do.
-        if (ARITHMETIC.contains(name) && result.isOrderable() && !result.equals(NUMBER)
-                || ORDER_FREE.contains(name)
-                || name.startsWith(EXACT)
-                || SAFE_WHEN_ORDERED.contains(name) && ordered) {
+        if (ignoresOrder(function) || SAFE_WHEN_ORDERED.contains(name) && ordered) {
             return function;
         }
         String advice = switch (name) {

@@ -40,11 +40,13 @@ public final class Optimizers implements PlanOptimizersFactory {
             WorkerWait workerWait,
             WeighPlans weighPlans,
             ViewBarriers barriers,
+            OneResult oneResult,
             PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         var twins = new Twins(metadata);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
+        optimizers.add(indexOf("PostSubqueryPredicateCleanup", optimizers) + 1, new NarrowSharedResults());
         optimizers.add(indexOf("Phase2", optimizers) + 1, new SubqueryComparisons(planner));
         optimizers.addAll(
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1,
@@ -52,6 +54,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
                 workerWait,
+                oneResult,
                 new WhenRepeatable(new NumberLaterSymbolsApart()),
                 new CheckAssignments(planner),
                 new WhenRepeatable(new RefuseNondeterminism()),

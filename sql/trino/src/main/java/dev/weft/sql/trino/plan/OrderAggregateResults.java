@@ -36,7 +36,7 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
         });
     }
 
-    private PlanNode rewrite(AggregationNode node, Context context) {
+    PlanNode rewrite(AggregationNode node, Context context) {
         var rewrite = new Rewrite<Aggregation>(node.getSource(), context);
         node.getAggregations()
                 .forEach((output, old) -> rewrite.add(

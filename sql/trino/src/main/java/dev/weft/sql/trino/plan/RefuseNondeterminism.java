@@ -21,14 +21,17 @@ record RefuseNondeterminism() implements PlanOptimizer {
      */
     private static final String TRY = "$try";
 
+    static boolean isByChance(Call call) {
+        return !call.function().deterministic()
+                && !call.function().name().functionName().equals(TRY);
+    }
+
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         ExpressionExtractor.extractExpressions(plan).stream()
                 .flatMap(IrUtils::preOrder)
                 .forEach(expression -> {
-                    if (expression instanceof Call call
-                            && !call.function().deterministic()
-                            && !call.function().name().functionName().equals(TRY)) {
+                    if (expression instanceof Call call && isByChance(call)) {
                         throw Unrepeatable.because(
                                 call.function().name().functionName() + "()",
                                 "training must be able to read the same rows again");

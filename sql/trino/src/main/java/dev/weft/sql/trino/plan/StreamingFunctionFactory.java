@@ -4,6 +4,9 @@ import com.google.common.primitives.Ints;
 import dev.weft.sql.spi.function.StreamingProcessors;
 import dev.weft.sql.trino.plan.StreamingFunctionOperator.Channels;
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.reuse.SharedResultHandle;
+import dev.weft.sql.trino.reuse.SharedResultOperator;
+import dev.weft.sql.trino.reuse.SharedResults;
 import io.trino.connector.CatalogHandle;
 import io.trino.operator.DriverContext;
 import io.trino.operator.Operator;
@@ -20,9 +23,18 @@ import java.util.List;
  * private fields. {@code TrinoOverridesTest} checks that they are there.
  */
 record StreamingFunctionFactory(TableFunctionOperatorFactory original) implements OperatorFactory {
-    static OperatorFactory replacing(OperatorFactory factory) {
+    static OperatorFactory replacing(OperatorFactory factory, SharedResults shared) {
         if (factory instanceof TableFunctionOperatorFactory original) {
             var streaming = new StreamingFunctionFactory(original);
+            if (streaming.field("functionHandle") instanceof SharedResultHandle result) {
+                List<List<Integer>> required = streaming.field("requiredChannels");
+                return new SharedResultOperator.Factory(
+                        streaming.<Integer>field("operatorId"),
+                        streaming.field("planNodeId"),
+                        shared,
+                        result,
+                        Ints.toArray(required.getFirst()));
+            }
             if (streaming.field("tableFunctionProvider") instanceof StreamingProcessors
                     && streaming.<List<?>>field("partitionChannels").isEmpty()
                     && streaming.<List<?>>field("sortChannels").isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.inject.Inject;
+import dev.weft.sql.trino.reuse.SharedResults;
 import io.trino.exchange.ExchangeManagerRegistry;
 import io.trino.execution.DynamicFilterConfig;
 import io.trino.execution.ExplainAnalyzeContext;
@@ -42,6 +43,8 @@ import java.util.Optional;
 
 /** Plans a task as Trino does, and then lets the table functions that can stream do so. */
 public final class StreamingPlanner extends LocalExecutionPlanner {
+    private final SharedResults shared;
+
     @Inject
     StreamingPlanner(
             PlannerContext plannerContext,
@@ -72,7 +75,8 @@ public final class StreamingPlanner extends LocalExecutionPlanner {
             TableExecuteContextManager tableExecuteContextManager,
             ExchangeManagerRegistry exchangeManagerRegistry,
             NodeVersion version,
-            CompilerConfig compilerConfig) {
+            CompilerConfig compilerConfig,
+            SharedResults shared) {
         super(
                 plannerContext,
                 explainAnalyzeContext,
@@ -103,6 +107,7 @@ public final class StreamingPlanner extends LocalExecutionPlanner {
                 exchangeManagerRegistry,
                 version,
                 compilerConfig);
+        this.shared = shared;
     }
 
     @Override
@@ -114,19 +119,16 @@ public final class StreamingPlanner extends LocalExecutionPlanner {
             OutputFactory output) {
         LocalExecutionPlan plan = super.plan(task, root, outputLayout, sourceOrder, output);
         return new LocalExecutionPlan(
-                plan.getDriverFactories().stream()
-                        .map(StreamingPlanner::streaming)
-                        .toList(),
-                plan.getPartitionedSourceOrder());
+                plan.getDriverFactories().stream().map(this::streaming).toList(), plan.getPartitionedSourceOrder());
     }
 
-    private static DriverFactory streaming(DriverFactory pipeline) {
+    private DriverFactory streaming(DriverFactory pipeline) {
         return new DriverFactory(
                 pipeline.getPipelineId(),
                 pipeline.isInputDriver(),
                 pipeline.isOutputDriver(),
                 pipeline.getOperatorFactories().stream()
-                        .map(StreamingFunctionFactory::replacing)
+                        .map(factory -> StreamingFunctionFactory.replacing(factory, shared))
                         .toList(),
                 pipeline.getDriverInstances());
     }

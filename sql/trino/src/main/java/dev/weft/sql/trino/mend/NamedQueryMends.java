@@ -1,0 +1,144 @@
+package dev.weft.sql.trino.mend;
+
+import com.google.common.collect.ImmutableListMultimap;
+import dev.weft.sql.spi.Mend;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.trino.mend.UseMark.Kind;
+import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.Session;
+import io.trino.metadata.QualifiedObjectName;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.planner.PlanNodeIdAllocator;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolAllocator;
+import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.planner.plan.FilterNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
+import io.trino.sql.planner.plan.UnionNode;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.NodeRef;
+import io.trino.sql.tree.Query;
+import io.trino.sql.tree.Table;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Trino plans a {@code WITH} query or a view anew for each use, and the plan does not say which parts are the same query. */
+public final class NamedQueryMends {
+    private final Analysis analysis;
+    private final PlanNodeIdAllocator ids;
+    private final SymbolAllocator symbols;
+
+    private NamedQueryMends(Object planner) {
+        analysis = field(planner, "analysis");
+        ids = field(planner, "idAllocator");
+        symbols = field(planner, "symbolAllocator");
+    }
+
+    /** Gives each use a {@link UseMark}, if the statement uses anything twice. */
+    @Mend("sql/planner/RelationPlanner.visitTable")
+    public static Object markUses(MethodHandle original, Object planner, Table table, Void context) throws Throwable {
+        Object plan = original.invoke(planner, table, context);
+        var mends = new NamedQueryMends(planner);
+        Query query = mends.analysis.getNamedQuery(table);
+        Map<NodeRef<Node>, ?> recursions = field(planner, "recursiveSubqueries");
+        if (recursions.containsKey(NodeRef.<Node>of(table))) {
+            if (mends.needsMarks(planner)) {
+                mends.mark(plan, field(plan, "root"), stepMark(table));
+            }
+        } else if (query != null && mends.needsMarks(planner)) {
+            PlanNode root = field(plan, "root");
+            if (mends.analysis.isExpandableQuery(query)) {
+                root = mends.markSteps(root, stepMark(mends.analysis.getRecursiveReference(query)));
+            }
+            mends.mark(plan, root, mends.markOf(table, query));
+        }
+        return plan;
+    }
+
+    /** A repeatable query gives the same rows anyway, and its ties go by the names of its symbols, which marks would change. */
+    private boolean needsMarks(Object planner) {
+        Session session = field(planner, "session");
+        Map<NodeRef<Table>, Query> uses = field(analysis, "namedQueries");
+        long different = uses.entrySet().stream()
+                .map(use ->
+                        isView(use.getKey().getNode()) ? viewName(use.getKey().getNode()) : NodeRef.of(use.getValue()))
+                .distinct()
+                .count();
+        return !session.getSystemProperty(InternalQuery.REPEATABLE, Boolean.class)
+                && (different < uses.size() || uses.values().stream().anyMatch(analysis::isExpandableQuery));
+    }
+
+    private boolean isView(Table use) {
+        Map<NodeRef<Table>, ?> tablesAndViews = field(analysis, "tables");
+        return tablesAndViews.containsKey(NodeRef.of(use));
+    }
+
+    private QualifiedObjectName viewName(Table use) {
+        return analysis.getOutputDescriptor(use)
+                .getFieldByIndex(0)
+                .getOriginTable()
+                .orElseThrow();
+    }
+
+    private UseMark markOf(Table use, Query query) {
+        if (!isView(use)) {
+            return new UseMark(Kind.WITH_QUERY, place(query));
+        }
+        QualifiedObjectName view = viewName(use);
+        String masks = String.valueOf(analysis.getColumnMasks(use).size());
+        return new UseMark(Kind.VIEW, List.of(view.catalogName(), view.schemaName(), view.objectName(), masks));
+    }
+
+    private static UseMark stepMark(Node recursiveReference) {
+        return new UseMark(Kind.RECURSION_STEP, place(recursiveReference));
+    }
+
+    /** A view's text is parsed for each use, so its parts are known by where they stand. */
+    private static List<String> place(Node node) {
+        return List.of(node.getLocation().toString(), String.valueOf(node.hashCode()));
+    }
+
+    /** A recursion is unrolled to a union of its steps, and each step has its own copy of those before it. */
+    private PlanNode markSteps(PlanNode node, UseMark mark) {
+        if (!(node instanceof UnionNode union)) {
+            PlanNode first = markSteps(node.getSources().getFirst(), mark);
+            return node.replaceChildren(
+                    Stream.concat(Stream.of(first), node.getSources().stream().skip(1))
+                            .toList());
+        }
+        List<PlanNode> steps = new ArrayList<>();
+        ImmutableListMultimap.Builder<Symbol, Symbol> inputs = ImmutableListMultimap.builder();
+        for (int step = 0; step < union.getSources().size(); step++) {
+            PlanNode marked = marked(union.getSources().get(step), union.sourceOutputLayout(step), mark);
+            steps.add(marked);
+            for (int column = 0; column < union.getOutputSymbols().size(); column++) {
+                inputs.put(
+                        union.getOutputSymbols().get(column),
+                        marked.getOutputSymbols().get(column));
+            }
+        }
+        return new UnionNode(union.getId(), steps, inputs.build(), union.getOutputSymbols());
+    }
+
+    private void mark(Object plan, PlanNode root, UseMark mark) {
+        PlanNode marked = marked(root, field(plan, "fieldMappings"), mark);
+        PrivateField.of(plan.getClass(), "root").set(plan, marked);
+        PrivateField.of(plan.getClass(), "fieldMappings").set(plan, marked.getOutputSymbols());
+    }
+
+    private PlanNode marked(PlanNode source, List<Symbol> columns, UseMark mark) {
+        Assignments.Builder renamed = Assignments.builder();
+        columns.forEach(column -> renamed.put(symbols.newSymbol(column), column.toSymbolReference()));
+        return new ProjectNode(
+                ids.getNextId(), new FilterNode(ids.getNextId(), source, mark.condition()), renamed.build());
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals") // Reflection cannot know the type.
+    private static <T> T field(Object owner, String name) {
+        return PrivateField.<T>of(owner.getClass(), name).get(owner);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.weft.sql.trino.plan;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import com.google.common.collect.Sets;
+import com.google.inject.Inject;
+import com.google.inject.Provider;
+import dev.weft.sql.trino.mend.UseMark;
+import dev.weft.sql.trino.reuse.SharedResultHandle;
+import dev.weft.sql.trino.reuse.SharedResults;
+import io.trino.Session;
+import io.trino.connector.system.GlobalSystemConnector;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.metadata.Metadata;
+import io.trino.metadata.ViewDefinition;
+import io.trino.spi.TrinoException;
+import io.trino.spi.security.Identity;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolsExtractor;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.optimizations.PlanOptimizer.Context;
+import io.trino.sql.planner.plan.AggregationNode;
+import io.trino.sql.planner.plan.ApplyNode;
+import io.trino.sql.planner.plan.CorrelatedJoinNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.PlanNodeId;
+import io.trino.sql.planner.plan.ProjectNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Gives a {@code WITH} query or a view that a statement uses twice one result. If the query is {@linkplain Steadiness steady}, its
+ * aggregates are made exact, and each use is optimized and run by itself. Otherwise its uses become {@link SharedUse}s.
+ */
+public final class OneResult implements PlanOptimizer {
+    private final Metadata metadata;
+    private final Provider<DispatchManager> dispatcher;
+    private final SharedResults shared;
+
+    @Inject
+    OneResult(Metadata metadata, Provider<DispatchManager> dispatcher, SharedResults shared) {
+        this.metadata = metadata;
+        this.dispatcher = dispatcher;
+        this.shared = shared;
+    }
+
+    @Override
+    public PlanNode optimize(PlanNode plan, Context context) {
+        Session session = context.session();
+        Map<PlanNodeId, Integer> repeated = RepeatedUses.in(
+                plan,
+                session.getUser(),
+                view -> metadata.getView(session, view)
+                        .flatMap(ViewDefinition::getRunAsIdentity)
+                        .map(Identity::getUser));
+        PlanNode settled = new Settling(repeated, context).settle(plan, Set.of());
+        return PlanRewrite.bottomUp(
+                settled,
+                node -> UseMark.at(node).isPresent() ? node.replaceChildren(List.of(UseMark.below(node))) : node);
+    }
+
+    /** Settles the innermost uses first. To the query around it, a use that has been settled is as good as a table. */
+    private final class Settling {
+        private final Map<PlanNodeId, Integer> repeated;
+        private final Context context;
+
+        Settling(Map<PlanNodeId, Integer> repeated, Context context) {
+            this.repeated = repeated;
+            this.context = context;
+        }
+
+        /** @param outer the columns of the queries around the node, to which it may refer if it is in a subquery */
+        PlanNode settle(PlanNode node, Set<Symbol> outer) {
+            List<PlanNode> sources = new ArrayList<>();
+            for (PlanNode source : node.getSources()) {
+                sources.add(settle(source, sources.isEmpty() ? outer : Sets.union(outer, correlationOf(node))));
+            }
+            PlanNode rewritten = sources.equals(node.getSources()) ? node : node.replaceChildren(sources);
+            Integer number = repeated.get(node.getId());
+            if (number == null) {
+                return rewritten;
+            }
+            PlanNode query = UseMark.below(rewritten);
+            if (isSteady(query)) {
+                return rewritten.replaceChildren(
+                        List.of(exact(rewritten.getSources().getFirst())));
+            }
+            if (!Collections.disjoint(SymbolsExtractor.extractUnique(query), outer)) {
+                throw new TrinoException(
+                        NOT_SUPPORTED,
+                        "A WITH query that is used twice cannot both refer to an outer query and depend on chance or on the order of rows, since it would have two results; move it out of the subquery");
+            }
+            Session session = context.session();
+            // Asking for a catalog makes it a part of the statement's transaction, as that of a function must be.
+            metadata.getCatalogHandle(session, GlobalSystemConnector.NAME);
+            dispatcher.get().getQueryTracker().tryGetQuery(session.getQueryId()).ifPresent(shared::expect);
+            return SharedUse.of(
+                    (ProjectNode) rewritten.replaceChildren(List.of(query)), new SharedResultHandle(number), session);
+        }
+
+        private boolean isSteady(PlanNode node) {
+            return repeated.containsKey(node.getId())
+                    || Steadiness.isSteady(node) && node.getSources().stream().allMatch(this::isSteady);
+        }
+
+        private PlanNode exact(PlanNode node) {
+            if (repeated.containsKey(node.getId()) || node.getSources().isEmpty()) {
+                return node;
+            }
+            PlanNode rewritten = node.replaceChildren(
+                    node.getSources().stream().map(this::exact).toList());
+            return rewritten instanceof AggregationNode groups
+                    ? new OrderAggregateResults(new Twins(metadata))
+                            .rewrite(new MakeAggregatesExact(metadata).exact(groups), context)
+                    : rewritten;
+        }
+
+        private static Set<Symbol> correlationOf(PlanNode node) {
+            return switch (node) {
+                case ApplyNode apply -> Set.copyOf(apply.getCorrelation());
+                case CorrelatedJoinNode join -> Set.copyOf(join.getCorrelation());
+                default -> Set.of();
+            };
+        }
+    }
+}
