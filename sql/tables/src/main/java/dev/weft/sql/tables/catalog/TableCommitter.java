@@ -1,8 +1,8 @@
 package dev.weft.sql.tables.catalog;
 
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import static io.trino.spi.StandardErrorCode.USER_CANCELED;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
@@ -16,8 +16,8 @@ import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.sql.tables.catalog.manifest.TreeDifference;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
-import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.PinnedSnapshot;
@@ -27,10 +27,9 @@ import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -118,12 +118,50 @@ public final class TableCommitter {
             Lease lease,
             FileChanges changes,
             Predicate<ManifestEntry> scanned) {
-        if (changes.added().isEmpty() && changes.removed().isEmpty()) {
+        Set<FileRef> removed = Set.copyOf(changes.removed());
+        commit(name, seen, operation, lease, changes, new Removal(removed.size(), _ -> removed::contains), scanned);
+    }
+
+    /**
+     * Commits new files in the place of all that a filter passes in the table as the statement saw it. It makes no list of those, since
+     * they may be millions.
+     *
+     * @return how many they were
+     */
+    public long optimize(
+            SchemaTableName name, Table seen, Lease lease, FileChanges written, Predicate<ManifestEntry> merged) {
+        LongSummaryStatistics read = manifestTree.files(seen.current().roots()).stream(merged)
+                .mapToLong(file -> file.tree().rows())
+                .summaryStatistics();
+        if (read.getSum()
+                != written.added().stream()
+                        .mapToLong(entry -> entry.tree().rows())
+                        .sum()) {
+            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
+        }
+        var removal = new Removal(
+                read.getCount(),
+                now -> Predicate.not(difference(seen, now, merged).added()::contains));
+        commit(name, seen, TableOperation.OPTIMIZE, lease, written, removal, merged);
+        return read.getCount();
+    }
+
+    /** @param among tells, of the scanned files of the table as it is now, which ones go */
+    private record Removal(long files, Function<Table, Predicate<FileRef>> among) {}
+
+    private void commit(
+            SchemaTableName name,
+            Table seen,
+            TableOperation operation,
+            Lease lease,
+            FileChanges changes,
+            Removal removal,
+            Predicate<ManifestEntry> scanned) {
+        if (changes.added().isEmpty() && removal.files() == 0) {
             return;
         }
         TreeWriter writer = writer(seen, lease);
         List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
-        Set<FileRef> removed = Set.copyOf(changes.removed());
         Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
         // Those who queue behind a commit that waits for a majority are waiting for it too.
         Deadline deadline = Deadline.after(PATIENCE);
@@ -135,14 +173,15 @@ public final class TableCommitter {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 List<Subtree> before = table.current().roots();
                 List<Subtree> roots = new ArrayList<>();
+                Predicate<FileRef> removed = removal.among().apply(table);
                 for (Subtree root : merger.map(merge -> merge.applyTo(before)).orElse(before)) {
-                    Optional<Subtree> kept = removed.isEmpty()
+                    Optional<Subtree> kept = removal.files() == 0
                             ? Optional.of(root)
                             : rewritten.computeIfAbsent(root, _ -> writer.without(root, removed, scanned));
                     kept.ifPresent(roots::add);
                 }
                 boolean removedTwice = roots.stream().mapToLong(Subtree::files).sum()
-                        != table.current().files() - changes.removed().size();
+                        != table.current().files() - removal.files();
                 if (removedTwice || (operation == TableOperation.CHANGE && isOvertaken(seen, table, scanned))) {
                     throw new TrinoException(
                             TRANSACTION_CONFLICT,
@@ -192,16 +231,12 @@ public final class TableCommitter {
      */
     private boolean isOvertaken(Table seen, Table now, Predicate<ManifestEntry> scanned) {
         return now.changedAt() > seen.current().number()
-                && !filesApart(seen.current(), now.current(), scanned)
-                        .equals(filesApart(now.current(), seen.current(), scanned));
+                && !difference(seen, now, scanned).isEmpty();
     }
 
-    /** The files of a version, less those under the roots that it shares with another. */
-    private Set<FileRef> filesApart(TableVersion version, TableVersion other, Predicate<ManifestEntry> filter) {
-        List<Subtree> roots = version.roots().stream()
-                .filter(root -> !other.roots().contains(root))
-                .toList();
-        return manifestTree.files(roots).stream(filter).map(ManifestEntry::ref).collect(toSet());
+    private TreeDifference difference(Table seen, Table now, Predicate<ManifestEntry> filter) {
+        return TreeDifference.between(
+                manifestTree, seen.current().roots(), now.current().roots(), filter);
     }
 
     /** Removes every row, and returns how many there were. */
@@ -253,17 +288,12 @@ public final class TableCommitter {
     }
 
     private TreeWriter writer(Table table, Lease lease) {
-        return new TreeWriter(
-                manifestTree, lease, CopyPlacement.table().byKey(table.id().hashCode()));
+        return new TreeWriter(manifestTree, lease, table.id());
     }
 
     private static List<Subtree> newRoots(TreeWriter writer, TableDefinition definition, FileChanges changes) {
-        Comparator<ManifestEntry> order = (_, _) -> 0;
-        for (String field : definition.partitionedBy()) {
-            order = order.thenComparing(entry -> entry.columns().get(field).min(), Arrays::compareUnsigned);
-        }
         List<ManifestEntry> sorted = changes.added().stream()
-                .sorted(order.thenComparingInt(ManifestEntry::firstBucket))
+                .sorted(ManifestEntry.order(definition.partitionedBy()))
                 .toList();
         return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
     }

@@ -85,8 +85,11 @@ public final class WeftConnector implements Connector {
         this.handleResolver = new HandleResolver(
                 scopes, List.copyOf(providers), List.copyOf(functions), new TableListings(store, manifestTree));
         this.scans = new Scans(handleResolver, node.membership(), hosts, store, manifestTree, executor);
-        this.sinks =
-                new Sinks(store, executor, Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
+        this.sinks = new Sinks(
+                store,
+                manifestTree,
+                executor,
+                Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Clock;
@@ -17,6 +18,7 @@ import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.sql.tables.catalog.manifest.TreeDifference;
 import dev.weft.sql.tables.connector.scope.AttachedCommits;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.store.CopyPlacement;
@@ -35,14 +37,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +91,50 @@ final class TableCommitterTest {
         assertThat(list(among(List.of(last)))).containsExactly(files.get(last));
         assertThat(table().current().roots()).hasSizeLessThan(32);
         assertThat(Tables.versions(node.catalog().snapshot(), table())).hasSize(3);
+    }
+
+    @Test
+    void optimizeKeepsWhatWasAppendedMeanwhileHoweverTheManifestsWereMerged() {
+        change(table(), 1500, List.of());
+        IntStream.range(0, 5).forEach(_ -> insert());
+        Table seen = table();
+        files.clear();
+        IntStream.range(0, 70).forEach(_ -> insert());
+
+        assertThat(optimize(seen)).isEqualTo(1505);
+
+        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrderElementsOf(files.values());
+        assertThat(table().current().rows()).isEqualTo(1575);
+    }
+
+    @Test
+    void optimizeFailsIfOneOfItsFilesWasRewrittenMeanwhile() {
+        change(table(), 1500, List.of());
+        Table seen = table();
+        change(seen, 1, List.of(700L));
+
+        assertThatThrownBy(() -> optimize(seen)).hasMessageContaining("changed the same files");
+        assertThat(table().current().files()).isEqualTo(1500);
+    }
+
+    @Test
+    void theDifferenceOfAnyTwoVersionsIsThatOfTheirFiles() {
+        Random random = new Random(2);
+        Map<List<Subtree>, Set<FileRef>> versions = new HashMap<>();
+        for (int commit = 0; commit < 24; commit++) {
+            List<Long> removed = files.keySet().stream()
+                    .filter(_ -> random.nextInt(900) == 0)
+                    .toList();
+            change(table(), commit % 8 == 0 ? 600 : 1, removed);
+            versions.put(table().current().roots(), Set.copyOf(files.values()));
+        }
+        ManifestTree manifests = new ManifestTree(store, 1 << 26);
+
+        versions.forEach((earlier, before) -> versions.forEach((later, after) -> assertThat(
+                        TreeDifference.between(manifests, earlier, later, _ -> true))
+                .isEqualTo(new TreeDifference(
+                        Sets.difference(after, before),
+                        Sets.difference(before, after).size()))));
     }
 
     @Test
@@ -252,6 +301,22 @@ final class TableCommitterTest {
     /** Reads the whole table, matches nothing, and inserts a row. */
     private void merge(Table seen) {
         change(seen, TableOperation.CHANGE, 1, List.of(), TupleDomain.all());
+    }
+
+    /** Merges all of a version's files into one. */
+    private long optimize(Table seen) {
+        try (OpenLease open = store.openLease("test")) {
+            FileRef merged = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
+                    .ref();
+            files.put(-1L, merged);
+            var entry = ManifestEntry.ofFile(merged, seen.current().rows(), 0, Map.of());
+            return committer.optimize(
+                    NAME,
+                    seen,
+                    open.lease(),
+                    new FileChanges(List.of(entry), DistinctCounts.NONE, List.of()),
+                    _ -> true);
+        }
     }
 
     private void insert() {

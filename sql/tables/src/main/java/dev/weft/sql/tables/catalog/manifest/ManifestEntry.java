@@ -1,6 +1,8 @@
 package dev.weft.sql.tables.catalog.manifest;
 
 import dev.weft.store.FileRef;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,20 @@ public record ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<S
             merged.replaceAll((field, summary) -> summary.merge(entry.columns.get(field)));
         }
         return merged;
+    }
+
+    /** The order in which entries go into manifests: by their partition, and then by their bucket. */
+    public static Comparator<ManifestEntry> order(List<String> partitionFields) {
+        Comparator<ManifestEntry> order = (_, _) -> 0;
+        for (String field : partitionFields) {
+            order = order.thenComparing(entry -> entry.columns().get(field).min(), Arrays::compareUnsigned);
+        }
+        return order.thenComparingInt(ManifestEntry::firstBucket);
+    }
+
+    /** Roughly how much heap it takes. */
+    public int heapBytes() {
+        return 256 + 160 * columns.size();
     }
 
     public FileRef ref() {

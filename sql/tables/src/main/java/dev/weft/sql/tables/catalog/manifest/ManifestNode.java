@@ -86,9 +86,7 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
     /** Roughly how much heap the decoded manifest takes. */
     int heapBytes() {
         return 1024 * distinct.sketches().size()
-                + entries.stream()
-                        .mapToInt(entry -> 256 + 160 * entry.columns().size())
-                        .sum();
+                + entries.stream().mapToInt(ManifestEntry::heapBytes).sum();
     }
 
     private static void writeEntry(DataOutputStream out, ManifestEntry entry, List<String> fields) throws IOException {

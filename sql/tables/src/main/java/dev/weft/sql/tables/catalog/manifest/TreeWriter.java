@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,10 +24,11 @@ public final class TreeWriter {
     private final Lease lease;
     private final CopyPlacement placement;
 
-    public TreeWriter(ManifestTree manifestTree, Lease lease, CopyPlacement placement) {
+    /** @param table its id, by which all its manifests go to the same nodes */
+    public TreeWriter(ManifestTree manifestTree, Lease lease, String table) {
         this.manifestTree = manifestTree;
         this.lease = lease;
-        this.placement = placement;
+        this.placement = CopyPlacement.table().byKey(table.hashCode());
     }
 
     /** Several roots, and one that lists the same files. */
@@ -46,11 +46,16 @@ public final class TreeWriter {
     public Subtree build(List<ManifestEntry> entries, DistinctCounts distinct) {
         List<ManifestEntry> level = entries;
         while (level.size() > FANOUT) {
-            level = Lists.partition(level, FANOUT).stream()
-                    .map(group -> write(group, DistinctCounts.NONE))
-                    .toList();
+            level = list(level);
         }
         return write(level, distinct).tree();
+    }
+
+    /** Writes entries into manifests, in their order, and returns the entries of those. */
+    public List<ManifestEntry> list(List<ManifestEntry> entries) {
+        return Lists.partition(entries, FANOUT).stream()
+                .map(group -> write(group, DistinctCounts.NONE))
+                .toList();
     }
 
     public Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
@@ -79,13 +84,14 @@ public final class TreeWriter {
      *
      * @param filter passes at least those files, and saves reading the rest of the tree
      */
-    public Optional<Subtree> without(Subtree root, Set<FileRef> files, Predicate<ManifestEntry> filter) {
+    public Optional<Subtree> without(Subtree root, Predicate<FileRef> files, Predicate<ManifestEntry> filter) {
         return without(new ManifestEntry(root, 0, 0, Map.of()), files, filter).map(ManifestEntry::tree);
     }
 
-    private Optional<ManifestEntry> without(ManifestEntry entry, Set<FileRef> files, Predicate<ManifestEntry> filter) {
+    private Optional<ManifestEntry> without(
+            ManifestEntry entry, Predicate<FileRef> files, Predicate<ManifestEntry> filter) {
         if (!entry.ref().manifest()) {
-            return files.contains(entry.ref()) ? Optional.empty() : Optional.of(entry);
+            return files.test(entry.ref()) ? Optional.empty() : Optional.of(entry);
         }
         ManifestNode node = manifestTree.read(entry.ref());
         List<ManifestEntry> kept = node.entries().stream()

@@ -8,7 +8,6 @@ import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
-import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
@@ -239,23 +238,11 @@ public final class WeftMetadata extends DefiningMetadata {
             List<Object> state) {
         WriteHandle write = (WriteHandle) handle;
         FileChanges written = Fragments.decode(fragments);
-        List<ManifestEntry> read = manifestTree.files(write.table().current().roots()).stream(write.scannedFiles())
-                .toList();
-        if (rows(read) != rows(written.added())) {
-            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
-        }
-        FileChanges changes = new FileChanges(
-                written.added(),
-                written.distinct(),
-                read.stream().map(ManifestEntry::ref).toList());
-        committer.change(
-                write.name(), write.table(), TableOperation.OPTIMIZE, write.lease(), changes, write.scannedFiles());
-        return Map.of("files_read", (long) read.size(), "files_written", (long)
-                written.added().size());
-    }
-
-    private static long rows(List<ManifestEntry> files) {
-        return files.stream().mapToLong(file -> file.tree().rows()).sum();
+        long read = committer.optimize(write.name(), write.table(), write.lease(), written, write.scannedFiles());
+        long files = written.added().stream()
+                .mapToLong(entry -> entry.tree().files())
+                .sum();
+        return Map.of("files_read", read, "files_written", files);
     }
 
     private WriteHandle beginWrite(

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.write;
 
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.store.Store;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
@@ -17,7 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** Makes the writers of this node. */
-public record Sinks(Store store, Executor executor, long heapBytesEach) implements ConnectorPageSinkProvider {
+public record Sinks(Store store, ManifestTree manifests, Executor executor, long heapBytesEach)
+        implements ConnectorPageSinkProvider {
     @Override
     public ConnectorPageSink createPageSink(
             ConnectorTransactionHandle transaction,
@@ -45,7 +47,7 @@ public record Sinks(Store store, Executor executor, long heapBytesEach) implemen
             ConnectorTableExecuteHandle handle,
             Optional<ConnectorTableCredentials> credentials,
             ConnectorPageSinkId id) {
-        return new TableSink((WriteHandle) handle, TableSink.Rows.STORED, store, executor, heapBytesEach);
+        return new TableSink((WriteHandle) handle, TableSink.Rows.STORED, store, manifests, executor, heapBytesEach);
     }
 
     @Override
@@ -59,6 +61,6 @@ public record Sinks(Store store, Executor executor, long heapBytesEach) implemen
     }
 
     private TableSink sink(WriteHandle write) {
-        return new TableSink(write, TableSink.Rows.NEW, store, executor, heapBytesEach);
+        return new TableSink(write, TableSink.Rows.NEW, store, manifests, executor, heapBytesEach);
     }
 }

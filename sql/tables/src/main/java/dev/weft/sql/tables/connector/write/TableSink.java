@@ -7,6 +7,8 @@ import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.store.CopyPlacement;
@@ -20,7 +22,6 @@ import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorPageSink;
 import io.trino.spi.type.Type;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -54,7 +55,7 @@ final class TableSink implements ConnectorPageSink {
     private final List<Type> routingTypes;
     private final Map<String, HyperLogLog> distinct = new HashMap<>();
     private final Map<Slot, PendingFile> pending = new HashMap<>();
-    private final List<ManifestEntry> finished = new ArrayList<>();
+    private final WrittenFiles finished;
     private volatile long heapBytes;
     private volatile long finishedBytes;
     private volatile boolean aborted;
@@ -71,12 +72,15 @@ final class TableSink implements ConnectorPageSink {
         STORED
     }
 
-    TableSink(WriteHandle write, Rows rows, Store store, Executor executor, long heapBytesMax) {
+    TableSink(WriteHandle write, Rows rows, Store store, ManifestTree manifests, Executor executor, long heapBytesMax) {
         this.write = write;
         this.rows = rows;
         this.store = store;
         this.executor = executor;
         this.heapBytesMax = heapBytesMax;
+        this.finished = new WrittenFiles(
+                new TreeWriter(manifests, write.lease(), write.table().id()),
+                ManifestEntry.order(write.definition().partitionedBy()));
         this.routing = WriterRouting.of(write.definition());
         this.routingChannels = write.definition().layoutFields().stream()
                 .mapToInt(write.definition()::indexOf)
@@ -145,8 +149,8 @@ final class TableSink implements ConnectorPageSink {
 
     synchronized FileChanges finishFiles(List<FileRef> removed) {
         List.copyOf(pending.keySet()).forEach(this::finishFile);
-        return new FileChanges(
-                finished, finished.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct), removed);
+        List<ManifestEntry> added = finished.finish();
+        return new FileChanges(added, added.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct), removed);
     }
 
     @Override
@@ -206,8 +210,9 @@ final class TableSink implements ConnectorPageSink {
         checkNotAborted();
         try (PendingFile file = pending.remove(slot)) {
             heapBytes -= file.heapBytes();
-            finished.add(file.finish());
-            finishedBytes += finished.getLast().tree().bytes();
+            ManifestEntry entry = file.finish();
+            finished.add(entry);
+            finishedBytes += entry.tree().bytes();
         }
     }
 

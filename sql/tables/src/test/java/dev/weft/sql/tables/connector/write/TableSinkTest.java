@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 final class TableSinkTest {
     private static final Page NULL = new Page(RunLengthEncodedBlock.create(BIGINT, null, 1));
 
-    private final Sinks sinks = new Sinks(null, Runnable::run, 1 << 30);
+    private final Sinks sinks = new Sinks(null, null, Runnable::run, 1 << 30);
 
     @Test
     void refusesANullThatThePlanLetThrough() {
