@@ -11,6 +11,7 @@ import static org.apache.iceberg.expressions.Expressions.notNull;
 import static org.apache.iceberg.expressions.Expressions.or;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.Overlay;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
@@ -62,6 +63,11 @@ public final class IcebergMends {
      * Iceberg compares in a total order, with NULL first, NaN last, and -0.0 before 0.0. Trino hands it SQL's comparisons
      * as they are, and does not test a partition's rows again.
      */
+    @Fault(
+            is =
+                    "`<` takes the partition of NULL and `>` that of NaN, and the two zeros differ. An `IN` takes nanoseconds for microseconds",
+            cure = "The condition says what SQL makes of each, and has no `IN` of nanoseconds",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/ExpressionConverter.toIcebergExpression")
     public static Expression condition(MethodHandle original, String column, Type type, Domain domain)
             throws Throwable {
@@ -98,6 +104,10 @@ public final class IcebergMends {
     }
 
     /** Iceberg looks a partition's value up in the texts of an IN, and their set fails if that value is NULL. */
+    @Fault(
+            is = "An `IN` of texts fails at the partition of NULL",
+            cure = "No such set holds NULL",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/util/WrapperSet.contains")
     public static boolean contains(MethodHandle original, Object set, Object value) throws Throwable {
         return value != null && (boolean) original.invoke(set, value);
@@ -107,6 +117,10 @@ public final class IcebergMends {
      * Before 1970, Iceberg also reads the partition after the last one that matches, because early writers put rows there.
      * So a range that begins or ends by then does not select whole partitions, and its rows must be tested.
      */
+    @Fault(
+            is = "A range that ends before 1970 takes one partition too many, and one beyond all partitions fails",
+            cure = "Its rows are tested",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergUtil.canEnforceRangeWithPartitioningField")
     public static boolean selectsWholePartitions(
             MethodHandle original, PartitionField field, ColumnTransform transform, Range range, MethodHandle equal)
@@ -126,6 +140,10 @@ public final class IcebergMends {
     }
 
     /** Trino reads a JSON number as a decimal, which has no -0.0. So floating values are all written as texts. */
+    @Fault(
+            is = "A partition of an infinity or -0.0 is stored as 0.0",
+            cure = "Floating values travel as texts. `iceberg.IcebergFactory` keeps the two zeros in separate files",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/PartitionData.toJson")
     public static String writePartition(MethodHandle original, StructLike partition) throws Throwable {
         var values = new Object[partition.size()];
@@ -137,6 +155,7 @@ public final class IcebergMends {
     }
 
     /** Trino knows only NaN among the texts that stand for a floating value, and takes the infinities for zero. */
+    @Fault.SameAs("IcebergMends.writePartition")
     @Mend("plugin/iceberg/PartitionData.getValue")
     public static Object readPartitionValue(MethodHandle original, JsonNode value, org.apache.iceberg.types.Type type)
             throws Throwable {
@@ -153,6 +172,11 @@ public final class IcebergMends {
      * Trino looks for conflicts only in the partitions that a change has written, so two MERGEs can insert one key into
      * two. It also fails if one of them is NaN. Conflicts are sought in all that the change has read.
      */
+    @Fault(
+            is =
+                    "Two `MERGE`s insert one key into different partitions, and a change to the partition of NaN fails as it commits",
+            cure = "Conflicts are sought in all that the statement has read",
+            test = "`OtherPeoplesFilesTest`")
     @Mend("plugin/iceberg/IcebergMetadata.extractTupleDomainsFromCommitTasks")
     public static Object partitionsOfConflicts(
             MethodHandle original, Object handle, Object table, Object files, Object types) {
@@ -160,6 +184,10 @@ public final class IcebergMends {
     }
 
     /** Trino reads a file's bounds in the types of the last write, although a column may have been widened since. */
+    @Fault(
+            is = "A filter on a widened column fails until the next write",
+            cure = "Bounds are read in the column's type",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergSplitSource.createFileStatisticsDomain")
     public static Object valuesOfFile(
             MethodHandle original,
@@ -182,6 +210,10 @@ public final class IcebergMends {
     }
 
     /** Trino numbers the rows of each part of an Avro file from zero, and deletes rows by those numbers. So it reads such a file whole. */
+    @Fault(
+            is = "Trino numbers the rows of each part of an Avro file from zero, and so deletes other rows",
+            cure = "Such a file is read whole",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/BaseContentScanTask.split")
     public static Object parts(MethodHandle original, Object task, long bytes) throws Throwable {
         return ((ContentScanTask<?>) task).file().format() == FileFormat.AVRO
@@ -193,6 +225,10 @@ public final class IcebergMends {
      * Iceberg deletes the file of each deletion vector that has expired, although other vectors in it may be in use. Such
      * files are left to {@code remove_orphan_files}, which goes by what all versions name.
      */
+    @Fault(
+            is = "`expire_snapshots` deletes a file of deletion vectors of which some are in use",
+            cure = "Such files are left to `remove_orphan_files`",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/IncrementalFileCleanup.findFilesToDelete")
     public static Object expiredFiles(
             MethodHandle original, Object cleanup, Object scanned, Object reverted, Object kept, Object specs)
@@ -204,6 +240,10 @@ public final class IcebergMends {
     }
 
     /** Trino looks for the key of an equality delete among the table's columns. For a field of a row it reads NULL, which matches every row. */
+    @Fault(
+            is = "An equality delete by a field of a row hides every row",
+            cure = "It is refused",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergPageSourceProvider.requiredColumnsForDeletes")
     public static Object keysOfDeletions(
             MethodHandle original, Object reader, Schema schema, List<DeleteFile> deletions) throws Throwable {
@@ -220,6 +260,10 @@ public final class IcebergMends {
     }
 
     /** Trino counts the rows of whole files that it deletes, and takes each key of an equality delete for one row fewer. */
+    @Fault(
+            is = "A `DELETE` of whole files miscounts beside equality deletes",
+            cure = "Such a table's rows are deleted one by one",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergMetadata.applyDelete")
     public static Object deleteWholeFiles(
             MethodHandle original, IcebergMetadata metadata, ConnectorSession session, ConnectorTableHandle handle)

@@ -6,6 +6,7 @@ import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_NANOS;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_SECOND;
 import static io.trino.spi.type.Timestamps.MILLISECONDS_PER_SECOND;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -25,12 +26,17 @@ import java.util.function.IntPredicate;
 public final class OrcMends {
     private OrcMends() {}
 
+    @Fault(
+            is = "An instant before 1970 whose fraction is below a millisecond is read a second early",
+            cure = "That second is added",
+            test = "`IcebergFiltersTest`")
     @Mend("orc/reader/TimestampColumnReader.readInstantMicros")
     public static void readMicros(MethodHandle original, Object reader, int position, int[] values) throws Throwable {
         original.invoke(reader, position, values);
         restoreSecond(position, values);
     }
 
+    @Fault.SameAs("OrcMends.readMicros")
     @Mend("orc/reader/TimestampColumnReader.readInstantNanos")
     public static void readNanos(MethodHandle original, Object reader, int position, int[] values) throws Throwable {
         original.invoke(reader, position, values);
@@ -47,12 +53,17 @@ public final class OrcMends {
         }
     }
 
+    @Fault(
+            is = "A time within the last second of 1969 is stored as one of 1970",
+            cure = "It is refused",
+            test = "`IcebergFiltersTest`")
     @Mend("orc/writer/TimestampColumnWriter.writeTimestampMicros")
     public static void writeMicros(MethodHandle original, Object writer, Block times) throws Throwable {
         refuse(times, position -> isInLastSecond(TIMESTAMP_MICROS.getLong(times, position), MICROSECONDS_PER_SECOND));
         original.invoke(writer, times);
     }
 
+    @Fault.SameAs("OrcMends.writeMicros")
     @Mend("orc/writer/TimestampColumnWriter.writeTimestampNanos")
     public static void writeNanos(MethodHandle original, Object writer, Block times) throws Throwable {
         refuse(times, position -> {
@@ -64,6 +75,7 @@ public final class OrcMends {
         original.invoke(writer, times);
     }
 
+    @Fault.SameAs("OrcMends.writeMicros")
     @Mend("orc/writer/TimestampColumnWriter.writeInstantLong")
     public static void writeInstants(MethodHandle original, Object writer, Block times) throws Throwable {
         refuse(times, position -> {

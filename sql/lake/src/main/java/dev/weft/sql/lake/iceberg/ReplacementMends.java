@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.iceberg;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.Overlay;
 import io.trino.plugin.iceberg.IcebergUtil;
@@ -29,12 +30,17 @@ public final class ReplacementMends {
     private ReplacementMends() {}
 
     /** Iceberg asks a REST catalog to replace whatever rows the table has by then. */
+    @Fault(
+            is = "A replacement through a REST catalog or Glue undoes a write that has overtaken it",
+            cure = "It fails",
+            test = "`OtherPeoplesFilesTest`")
     @Mend("/org/apache/iceberg/UpdateRequirements.forReplaceTable")
     public static Object conditions(MethodHandle original, TableMetadata base, List<MetadataUpdate> changes) {
         return UpdateRequirements.forUpdateTable(base, changes);
     }
 
     /** Those conditions are about a version that is loaded only here, while the statement reads the one that the catalog has kept. */
+    @Fault.SameAs("ReplacementMends.conditions")
     @Mend("plugin/iceberg/catalog/rest/TrinoRestCatalog.newCreateOrReplaceTableTransaction")
     public static Object beginThroughRest(
             MethodHandle original,
@@ -78,6 +84,7 @@ public final class ReplacementMends {
      * Trino makes an update of Glue depend on the entry that it has last looked up. A replacement, which is the only such commit that is
      * given a location, has looked up none.
      */
+    @Fault.SameAs("ReplacementMends.conditions")
     @Mend("plugin/iceberg/catalog/glue/GlueIcebergTableOperations.commitToExistingTable")
     public static void commitToGlue(MethodHandle original, Object table, TableMetadata base, TableMetadata next)
             throws Throwable {

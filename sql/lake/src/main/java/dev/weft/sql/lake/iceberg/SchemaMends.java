@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.iceberg;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.plugin.iceberg.IcebergParquetColumnIOConverter.FieldContext;
 import io.trino.plugin.iceberg.IcebergTableHandle;
@@ -53,6 +54,10 @@ public final class SchemaMends {
      * Trino keeps a column that has ever partitioned the table, but lets the row that holds such a field go. It also lets
      * a row lose all the fields that a file has, which {@link #parquetField} must then refuse.
      */
+    @Fault(
+            is = "A row can be dropped although a field of it has partitioned the table, which is then unreadable",
+            cure = "That is refused",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/TableMetadata.updateSchema")
     public static Object changeSchema(MethodHandle original, TableMetadata table, Schema next) throws Throwable {
         Optional<String> lost = lostSources(table.specs(), table.schema(), next).findFirst();
@@ -75,6 +80,10 @@ public final class SchemaMends {
     }
 
     /** Trino lets a column go by whose values another program has deleted rows, and those files cannot be read without it. */
+    @Fault(
+            is = "The key of equality deletes that are in use can be dropped, and the table is then unreadable",
+            cure = "That is refused",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/SchemaUpdate.commit")
     public static void commitSchema(MethodHandle original, Object change) throws Throwable {
         var table = (TableOperations) PrivateFields.read(change, change.getClass(), "ops");
@@ -113,6 +122,10 @@ public final class SchemaMends {
     }
 
     /** Parquet records in a row's fields whether the row is there. Trino reads NULL if it knows none of those in the file. */
+    @Fault(
+            is = "A row is NULL once all the fields that its Parquet file has are dropped",
+            cure = "Such a drop is refused, and so is such a file",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergParquetColumnIOConverter.constructField")
     public static Object parquetField(MethodHandle original, FieldContext wanted, Object stored) throws Throwable {
         var field = (Optional<?>) original.invoke(wanted, stored);
@@ -130,6 +143,11 @@ public final class SchemaMends {
      * A replacement keeps the earlier partitionings, and a column's number if its name stays. Its metadata cannot be read
      * if one of them does not apply to that column's new type.
      */
+    @Fault(
+            is =
+                    "A replacement gives a column a type to which an earlier partitioning does not apply, and the table can never be loaded again. One in an earlier format is reported as in doubt",
+            cure = "Both are refused",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/TableMetadata.buildReplacement")
     public static Object replace(
             MethodHandle original,
@@ -156,6 +174,7 @@ public final class SchemaMends {
     }
 
     /** Except with a REST catalog, a replacement takes this step first. */
+    @Fault.SameAs("SchemaMends.replace")
     @Mend("/org/apache/iceberg/TableMetadata.replaceProperties")
     public static Object replaceProperties(MethodHandle original, TableMetadata table, Map<String, String> properties)
             throws Throwable {
@@ -183,6 +202,10 @@ public final class SchemaMends {
     }
 
     /** A write that another has overtaken is applied to the newer table, which may be a replacement with other columns. */
+    @Fault(
+            is = "An overtaken write, or a rollback, puts files into a replacement whose columns have other types",
+            cure = "It fails unless the files fit",
+            test = "`OtherPeoplesFilesTest`")
     @Mend("/org/apache/iceberg/BaseTransaction.applyUpdates")
     public static void catchUp(MethodHandle original, BaseTransaction write, TableOperations table) throws Throwable {
         TableMetadata before = write.startMetadata();
@@ -199,6 +222,7 @@ public final class SchemaMends {
     }
 
     /** A rollback brings back a snapshot's files, but not its schema. */
+    @Fault.SameAs("SchemaMends.catchUp")
     @Mend("/org/apache/iceberg/BaseTransaction$TransactionTableOperations.commit")
     public static void takeStep(MethodHandle original, Object steps, TableMetadata before, TableMetadata after)
             throws Throwable {
@@ -263,6 +287,10 @@ public final class SchemaMends {
     }
 
     /** Trino skips the files of an old version by that version's names and types, but looks them up in the present schema. */
+    @Fault(
+            is = "The files of an old version are skipped by the present columns",
+            cure = "They are given a table with that version's schema",
+            test = "`IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergSplitManager.getSplits")
     public static Object splits(
             MethodHandle original,
@@ -278,6 +306,7 @@ public final class SchemaMends {
     }
 
     /** This is how {@link #splits} comes by its table. */
+    @Fault.SameAs("SchemaMends.splits")
     @Mend("plugin/iceberg/IcebergMetadata.getIcebergTable")
     public static Table table(MethodHandle original, Object metadata, Object session, Object name) throws Throwable {
         var table = (Table) original.invoke(metadata, session, name);
@@ -285,6 +314,7 @@ public final class SchemaMends {
     }
 
     /** The estimates have the same fault as {@link #splits}. */
+    @Fault.SameAs("SchemaMends.splits")
     @Mend("plugin/iceberg/TableStatisticsReader.getTableStatistics")
     public static Object estimates(
             MethodHandle original, Object reader, IcebergTableHandle handle, Object columns, Table table)

@@ -1,6 +1,7 @@
 package dev.weft.sql.lake.iceberg;
 
 import dev.weft.sql.lake.folder.UnsettledWrites;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
@@ -19,6 +20,11 @@ import org.apache.iceberg.exceptions.CommitStateUnknownException;
 public final class ServiceMends {
     private ServiceMends() {}
 
+    @Fault(
+            is =
+                    "A drop whose answer is lost is sent again, and finds nothing or the next table. So is a commit after a 503 with `Retry-After`, whose files are deleted when it is then refused",
+            cure = "It is sent once, and its outcome is unknown",
+            test = "`OtherPeoplesFilesTest`")
     @Mend("/org/apache/iceberg/rest/ExponentialHttpRequestRetryStrategy.retryRequest")
     public static boolean repeatsUnanswered(
             MethodHandle original, Object retries, HttpRequest request, IOException failure, int count, Object context)
@@ -27,6 +33,7 @@ public final class ServiceMends {
     }
 
     /** A server's error may come from a proxy that has passed the request on. */
+    @Fault.SameAs("ServiceMends.repeatsUnanswered")
     @Mend("/org/apache/iceberg/rest/ExponentialHttpRequestRetryStrategy.retryRequest")
     public static boolean repeatsFailed(
             MethodHandle original, Object retries, HttpResponse answer, int count, HttpContext context)
@@ -40,11 +47,17 @@ public final class ServiceMends {
         return request != null && !Method.isSafe(request.getMethod());
     }
 
+    @Fault(
+            is =
+                    "A commit that Amazon's client has repeated is refused, and the files of the first attempt are deleted",
+            cure = "Its outcome is unknown, and they stay",
+            test = "`OtherPeoplesFilesTest`")
     @Mend("plugin/iceberg/catalog/glue/StatsRecordingGlueClient.createTable")
     public static void createInGlue(MethodHandle original, Object glue, Object schema, Object table) throws Throwable {
         doubtingRepetitions(() -> original.invoke(glue, schema, table));
     }
 
+    @Fault.SameAs("ServiceMends.createInGlue")
     @Mend("plugin/iceberg/catalog/glue/StatsRecordingGlueClient.updateTable")
     public static void updateInGlue(MethodHandle original, Object glue, Object schema, Object table, Object version)
             throws Throwable {

@@ -7,6 +7,7 @@ import static org.apache.iceberg.expressions.Expression.Operation.IN;
 import static org.apache.iceberg.expressions.Expression.Operation.LT;
 import static org.apache.iceberg.expressions.Expression.Operation.LT_EQ;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -50,6 +51,11 @@ public final class TruncationMends {
 
     private TruncationMends() {}
 
+    @Fault(
+            is =
+                    "A range takes such a number, which another writer has stored, for a great one. An equality is never seen to take a whole partition of one value",
+            cure = "A partition is judged by the values that it can hold",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/expressions/Projections$InclusiveProjection.predicate")
     public static Expression partitionsToRead(MethodHandle original, Object projection, BoundPredicate<?> condition)
             throws Throwable {
@@ -66,6 +72,7 @@ public final class TruncationMends {
     }
 
     /** What is left of a condition within one partition. A deletion of whole files goes by this. */
+    @Fault.SameAs("TruncationMends.partitionsToRead")
     @Mend("/org/apache/iceberg/expressions/ResidualEvaluator$ResidualVisitor.predicate")
     public static Expression leftToTest(MethodHandle original, Object visitor, BoundPredicate<?> condition)
             throws Throwable {
@@ -133,6 +140,10 @@ public final class TruncationMends {
     }
 
     /** A bound that is truncated to below the least number wraps round, and would rule every partition out. */
+    @Fault(
+            is = "A number near the least is truncated to one near the greatest, and a width above 2^30 overflows",
+            cure = "Such a bound or width skips no partition, and such a value is refused",
+            test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.project")
     public static Object partitionsOfIntegers(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
@@ -141,6 +152,7 @@ public final class TruncationMends {
                 : original.invoke(truncate, name, condition);
     }
 
+    @Fault.SameAs("TruncationMends.partitionsOfIntegers")
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.project")
     public static Object partitionsOfBigints(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
@@ -148,12 +160,14 @@ public final class TruncationMends {
     }
 
     /** The same faults would show that a whole partition matches. They can come from the number just below the bound. */
+    @Fault.SameAs("TruncationMends.partitionsOfIntegers")
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateInteger.projectStrict")
     public static Object wholePartitionsOfIntegers(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
         return cannotProject(truncate, condition, true) ? null : original.invoke(truncate, name, condition);
     }
 
+    @Fault.SameAs("TruncationMends.partitionsOfIntegers")
     @Mend("/org/apache/iceberg/transforms/Truncate$TruncateLong.projectStrict")
     public static Object wholePartitionsOfBigints(
             MethodHandle original, Object truncate, String name, BoundPredicate<?> condition) throws Throwable {
@@ -175,6 +189,7 @@ public final class TruncationMends {
                 || (fromBelowTheBound && isBelowFirstPartition(bound.longValue() - 1, least, width));
     }
 
+    @Fault.SameAs("TruncationMends.partitionsOfIntegers")
     @Mend("plugin/iceberg/PartitionTransforms.truncateInteger")
     public static long partitionOfInteger(MethodHandle original, Block values, int position, int width)
             throws Throwable {
@@ -183,6 +198,7 @@ public final class TruncationMends {
     }
 
     /** Such a number would be stored in a positive partition, where no filter for negative ones finds it. */
+    @Fault.SameAs("TruncationMends.partitionsOfIntegers")
     @Mend("plugin/iceberg/PartitionTransforms.truncateBigint")
     public static long partitionOfBigint(MethodHandle original, Block values, int position, int width)
             throws Throwable {

@@ -33,7 +33,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -55,8 +54,9 @@ public final class HeapGuard {
     private static final long CLEARING_SECONDS_MAX = 2;
     private static final long RECHECK_MILLIS = 20;
 
-    /** The JVM throws the same class for want of threads or of direct buffers, which is no query's fault. */
-    private static final Pattern WANT_OF_HEAP = Pattern.compile("heap space|array (size|length)");
+    /** The JVM throws the same error for want of threads or of memory off the heap, which is no query's fault. It does so in these classes. */
+    private static final Set<String> OFF_THE_HEAP =
+            Set.of(Thread.class.getName(), "java.nio.Bits", "jdk.internal.misc.Unsafe");
 
     private record Suspect(QueryId query, List<SplitAllocation> splits, long bytes) {
         boolean ofClient() {
@@ -147,14 +147,18 @@ public final class HeapGuard {
 
     /** Turns a split's want of heap into the error for its query. The original stays with it, as a suppressed one. */
     public static Throwable explained(Throwable failure) {
-        if (!SplitAllocation.isInTurn()
-                || !(failure instanceof OutOfMemoryError)
-                || !WANT_OF_HEAP.matcher(String.valueOf(failure.getMessage())).find()) {
+        if (!SplitAllocation.isInTurn() || !isWantOfHeap(failure)) {
             return failure;
         }
         TrinoException refusal = SplitAllocation.CURRENT.get().guard().refusal();
         refusal.addSuppressed(failure);
         return refusal;
+    }
+
+    static boolean isWantOfHeap(Throwable failure) {
+        StackTraceElement[] stack = failure.getStackTrace();
+        return failure instanceof OutOfMemoryError
+                && (stack.length == 0 || !OFF_THE_HEAP.contains(stack[0].getClassName()));
     }
 
     /**

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.math.LongMath;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
@@ -43,6 +44,11 @@ public final class CalendarMends {
 
     private CalendarMends() {}
 
+    @Fault(
+            is =
+                    "`year`, `date_trunc` or a cast to `date`, compared with a constant near or beyond an end of the type, is wrong or fails",
+            cure = "With a constant over 50,000 years away, the comparison stays as written",
+            test = "functions, and `FarDatesTest`")
     @Mend("sql/planner/iterative/rule/UnwrapYearInComparison$Visitor.tryUnwrapYear")
     public static Object keepFarYear(
             MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
@@ -52,6 +58,7 @@ public final class CalendarMends {
                 : Optional.empty();
     }
 
+    @Fault.SameAs("CalendarMends.keepFarYear")
     @Mend("sql/planner/iterative/rule/UnwrapDateTruncInComparison$Visitor.tryUnwrapDateTrunc")
     public static Object keepFarPeriod(
             MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
@@ -61,6 +68,7 @@ public final class CalendarMends {
                 : Optional.empty();
     }
 
+    @Fault.SameAs("CalendarMends.keepFarYear")
     @Mend("sql/planner/iterative/rule/UnwrapCastInComparison$Visitor.unwrapTimestampToDateCast")
     public static Object keepFarDay(
             MethodHandle original,
@@ -74,6 +82,11 @@ public final class CalendarMends {
     }
 
     /** Trino takes the last time of day to be 24:00, which no time is, and gives the first as an {@code int}. */
+    @Fault(
+            is =
+                    "No time of whole seconds is before `TIME '23:59:59.9'`, and a comparison with `TIME '00:00:00.0'` fails",
+            cure = "The range is that of the type's values",
+            test = "`FarDatesTest`")
     @Mend("spi/type/TimeType.getRange")
     public static Optional<Type.Range> timesOfDay(MethodHandle original, Object type) {
         long step = LongMath.pow(10, TimeType.MAX_PRECISION - ((TimeType) type).getPrecision());
@@ -81,6 +94,10 @@ public final class CalendarMends {
     }
 
     /** The sum would wrap round. */
+    @Fault(
+            is = "Timestamps wrap round, and intervals stop, at the ends of their types",
+            cure = "What does not fit fails",
+            test = "functions")
     @Mend("operator/scalar/timestamp/TimestampOperators$TimestampPlusIntervalDayToSecond.add")
     public static long add(MethodHandle original, long micros, long millis) {
         try {
@@ -97,12 +114,14 @@ public final class CalendarMends {
         }
     }
 
+    @Fault.SameAs("CalendarMends.add")
     @Mend("operator/scalar/timestamp/TimestampOperators$TimestampPlusIntervalDayToSecond.add")
     public static LongTimestamp add(MethodHandle original, LongTimestamp time, long millis) {
         return new LongTimestamp(add(original, time.getEpochMicros(), millis), time.getPicosOfMicro());
     }
 
     /** The difference would wrap round in microseconds, although it always fits in an interval's milliseconds. */
+    @Fault.SameAs("CalendarMends.add")
     @Mend("operator/scalar/timestamp/TimestampOperators$TimestampMinusTimestamp.subtract")
     public static long subtract(MethodHandle original, long left, long right) throws Throwable {
         if (Math.abs((double) left - right) < 0x1p62) {
@@ -115,18 +134,21 @@ public final class CalendarMends {
     }
 
     /** An interval that is scaled beyond its type would become the longest one. */
+    @Fault.SameAs("CalendarMends.add")
     @Mend("type/IntervalDayTimeOperators.multiplyByDouble")
     public static long multiply(MethodHandle original, long millis, double factor) throws Throwable {
         checkInterval(millis * factor);
         return (long) original.invokeExact(millis, factor);
     }
 
+    @Fault.SameAs("CalendarMends.add")
     @Mend("type/IntervalDayTimeOperators.doubleMultiply")
     public static long multiply(MethodHandle original, double factor, long millis) throws Throwable {
         checkInterval(millis * factor);
         return (long) original.invokeExact(factor, millis);
     }
 
+    @Fault.SameAs("CalendarMends.add")
     @Mend("type/IntervalDayTimeOperators.divideByDouble")
     public static long divide(MethodHandle original, long millis, double divisor) throws Throwable {
         long quotient = (long) original.invokeExact(millis, divisor);
@@ -135,6 +157,10 @@ public final class CalendarMends {
     }
 
     /** The steps are counted in milliseconds or microseconds, so the last can lie just beyond the end. */
+    @Fault(
+            is = "A sequence of precise timestamps goes just beyond its end",
+            cure = "That step is left out",
+            test = "functions")
     @Mend("operator/scalar/timestamp/SequenceIntervalYearToMonth.sequence")
     public static Block months(MethodHandle original, long start, long end, long step) throws Throwable {
         Block steps = (Block) original.invokeExact(start, end, step);
@@ -142,6 +168,7 @@ public final class CalendarMends {
         return withoutOvershoot(steps, Long.compare(last, end), step);
     }
 
+    @Fault.SameAs("CalendarMends.months")
     @Mend("operator/scalar/timestamp/SequenceIntervalYearToMonth.sequence")
     public static Block months(
             MethodHandle original, ConnectorSession session, LongTimestamp start, LongTimestamp end, long step)
@@ -149,6 +176,7 @@ public final class CalendarMends {
         return days(original.bindTo(session), start, end, step);
     }
 
+    @Fault.SameAs("CalendarMends.months")
     @Mend("operator/scalar/timestamp/SequenceIntervalDayToSecond.sequence")
     public static Block days(MethodHandle original, LongTimestamp start, LongTimestamp end, long step)
             throws Throwable {
@@ -164,16 +192,19 @@ public final class CalendarMends {
     }
 
     /** NaN would be the first moment of 1970. */
+    @Fault(is = "NaN is the first moment of 1970", cure = "It fails", test = "functions")
     @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
     public static long fromUnixTime(MethodHandle original, ConnectorSession session, double seconds) throws Throwable {
         return (long) original.invokeExact(session, notNaN(seconds));
     }
 
+    @Fault.SameAs("CalendarMends.fromUnixTime")
     @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
     public static long fromUnixTime(MethodHandle original, double seconds, long hours, long minutes) throws Throwable {
         return (long) original.invokeExact(notNaN(seconds), hours, minutes);
     }
 
+    @Fault.SameAs("CalendarMends.fromUnixTime")
     @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
     public static long fromUnixTime(MethodHandle original, double seconds, Slice zone) throws Throwable {
         return (long) original.invokeExact(notNaN(seconds), zone);

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.mend;
 
 import com.google.common.collect.Maps;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
@@ -12,6 +13,11 @@ public final class CreationMends {
 
     private CreationMends() {}
 
+    @Fault(
+            is =
+                    "`LIKE ... INCLUDING PROPERTIES` puts a table into the other's folders, past the check of who may choose them",
+            cure = "Those are not inherited",
+            test = "`IcebergFiltersTest`")
     @Mend("execution/CreateTableTask.combineProperties")
     public static Object properties(MethodHandle original, Object named, Object own, Map<String, Object> inherited)
             throws Throwable {

@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.Decimals.MAX_PRECISION;
 
 import com.fasterxml.jackson.core.JsonParser;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
@@ -29,18 +30,24 @@ public final class DecimalMends {
     private DecimalMends() {}
 
     /** The cast would write out a number such as 1e-99999999, which takes minutes and cannot be stopped. */
+    @Fault(
+            is = "A cast of `1e-99999999` to a decimal takes minutes",
+            cure = "It is zero at once, and what is as far beyond every decimal fails at once",
+            test = "casts")
     @Mend("type/DecimalCasts.varcharToShortDecimal")
     public static long ofText(MethodHandle original, Slice text, long precision, long scale, long factor)
             throws Throwable {
         return vanishes(text) ? 0 : (long) original.invokeExact(text, precision, scale, factor);
     }
 
+    @Fault.SameAs("DecimalMends.ofText")
     @Mend("type/DecimalCasts.varcharToLongDecimal")
     public static Int128 ofText(MethodHandle original, Slice text, long precision, long scale, Int128 factor)
             throws Throwable {
         return vanishes(text) ? Int128.ZERO : (Int128) original.invokeExact(text, precision, scale, factor);
     }
 
+    @Fault.SameAs("DecimalMends.ofText")
     @Mend("util/JsonUtil.currentTokenAsJavaDecimal")
     public static BigDecimal ofJson(MethodHandle original, JsonParser parser, int precision, int scale)
             throws Throwable {
@@ -49,6 +56,7 @@ public final class DecimalMends {
                 : (BigDecimal) original.invokeExact(parser, precision, scale);
     }
 
+    @Fault.SameAs("DecimalMends.ofText")
     @Mend("util/variant/VariantUtil.asJavaDecimal")
     public static BigDecimal ofVariant(MethodHandle original, Variant value, int precision, int scale)
             throws Throwable {
@@ -90,6 +98,10 @@ public final class DecimalMends {
     }
 
     /** The cast goes through a double, which may be halfway between two reals although the decimal is nearer to one. */
+    @Fault(
+            is = "A decimal is rounded twice, and may become the farther real",
+            cure = "Near a tie it is rounded exactly",
+            test = "casts")
     @Mend("spi/type/DecimalConversions.shortDecimalToReal")
     public static long asReal(MethodHandle original, long value, long factor) throws Throwable {
         return isAboutHalfwayBetweenReals(value, factor)
@@ -106,6 +118,7 @@ public final class DecimalMends {
     }
 
     /** The cast multiplies before it checks the precision, so a product that wraps round can seem to fit. */
+    @Fault(is = "A decimal that is too large becomes another number", cure = "The cast fails", test = "casts")
     @Mend("spi/type/DecimalConversions.shortToShortCast")
     public static long rescaleDecimal(
             MethodHandle original,
@@ -126,12 +139,17 @@ public final class DecimalMends {
     }
 
     /** The check goes by the magnitude, which the least bigint does not have. */
+    @Fault.SameAs("DecimalMends.divide")
     @Mend("spi/type/Decimals.overflows")
     public static boolean hasTooManyDigits(MethodHandle original, long value, int precision) throws Throwable {
         return (boolean) original.invokeExact(value, precision) || value == Long.MIN_VALUE;
     }
 
     /** A quotient that needs the 128th bit changes its sign, and none is computed if the dividend needs 38 more places. */
+    @Fault(
+            is = "A quotient that is too large becomes another number, and the least bigint fits in any decimal",
+            cure = "They fail",
+            test = "decimals")
     @Mend("spi/type/Int128Math.divideRoundUp")
     public static Int128 divide(
             MethodHandle original,
@@ -157,6 +175,7 @@ public final class DecimalMends {
      *
      * @param places how many the result has more than the exact product, which is never positive
      */
+    @Fault.SameAs("DecimalMends.add")
     @Mend("type/DecimalOperators.multiplyLongLongLong")
     public static Int128 multiply(MethodHandle original, Int128 left, Int128 right, int places) throws Throwable {
         return magnitude(left.getHigh(), left.getLow()) * magnitude(right.getHigh(), right.getLow()) < SURELY_FITS
@@ -164,6 +183,7 @@ public final class DecimalMends {
                 : exactProduct(left, right, places);
     }
 
+    @Fault.SameAs("DecimalMends.add")
     @Mend("type/DecimalOperators.multiplyLongShortLong")
     public static Int128 multiply(MethodHandle original, Int128 left, long right, int places) throws Throwable {
         return magnitude(left.getHigh(), left.getLow()) * Math.abs((double) right) < SURELY_FITS
@@ -176,6 +196,10 @@ public final class DecimalMends {
      *
      * @param shift how many places the left side is given if {@code shiftsLeft}, or else the right side
      */
+    @Fault(
+            is = "Wide decimals fail although the result fits, as 100 times 100 does in `DECIMAL(38, 18)`",
+            cure = "Such results are computed in another way",
+            test = "decimals")
     @Mend("type/DecimalOperators.internalAddLongLongLong")
     public static Int128 add(
             MethodHandle original,
@@ -197,6 +221,7 @@ public final class DecimalMends {
         }
     }
 
+    @Fault.SameAs("DecimalMends.add")
     @Mend("type/DecimalOperators.internalSubtractLongLongLong")
     public static Int128 subtract(
             MethodHandle original,
@@ -219,6 +244,7 @@ public final class DecimalMends {
     }
 
     /** A remainder fails if the quotient does not fit, which nobody asked for. */
+    @Fault.SameAs("DecimalMends.add")
     @Mend("spi/type/Int128Math.remainder")
     public static Int128 remainder(
             MethodHandle original,
@@ -237,6 +263,7 @@ public final class DecimalMends {
     }
 
     /** Trino's table of halves ends before the largest scale, at which every value lies between -1 and 1. */
+    @Fault.SameAs("DecimalMends.add")
     @Mend("operator/scalar/MathFunctions$Floor.floorLong")
     public static Int128 floor(MethodHandle original, long scale, Int128 value) throws Throwable {
         return scale == MAX_PRECISION
@@ -244,6 +271,7 @@ public final class DecimalMends {
                 : (Int128) original.invokeExact(scale, value);
     }
 
+    @Fault.SameAs("DecimalMends.add")
     @Mend("operator/scalar/MathFunctions$Ceiling.ceilingLong")
     public static Int128 ceiling(MethodHandle original, long scale, Int128 value) throws Throwable {
         return scale == MAX_PRECISION
@@ -252,6 +280,7 @@ public final class DecimalMends {
     }
 
     /** Rounding away more digits than a decimal can have is taken for an overflow. */
+    @Fault.SameAs("DecimalMends.add")
     @Mend("operator/scalar/MathFunctions$RoundN.roundNLong")
     public static Int128 round(MethodHandle original, long scale, long precision, Int128 value, long places)
             throws Throwable {

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.sql.DynamicFilters;
@@ -50,6 +51,11 @@ public final class EqualityMends {
      * must be one whose sides can become the same: given {@code b = c}, Trino drops {@code a + b = a + c}, which does not
      * hold if {@code a} is NULL.
      */
+    @Fault(
+            is =
+                    "After `l.x = r.x`, one column stands in for the other, also if they hold an instant in two zones, or 0 and -0. And `a + l.x = a + r.x` is dropped, although `a` may be NULL",
+            cure = "Nothing is concluded from such equalities",
+            test = "equalities")
     @Mend("sql/planner/EqualityInference.isInferenceCandidate")
     public static boolean canReasonFrom(MethodHandle original, PlannerContext planner, Expression condition)
             throws Throwable {
@@ -73,6 +79,7 @@ public final class EqualityMends {
     }
 
     /** Above an inner join, Trino shows each key of the left side in the place of the right side's. It does not above a left join. */
+    @Fault.SameAs("EqualityMends.canReasonFrom")
     @Mend("sql/planner/optimizations/UnaliasSymbolReferences$Visitor.visitJoin")
     public static Object keepBothKeys(MethodHandle original, Object visitor, JoinNode join, Object context)
             throws Throwable {
@@ -105,6 +112,10 @@ public final class EqualityMends {
     }
 
     /** A group that stands for one numbered row, as that of a correlated subquery does, has no twins of that row's columns. */
+    @Fault(
+            is = "A later filter on such a key, as `hour(t) = 10`, takes rows out of its group or partition",
+            cure = "Only comparisons of such a key move below the grouping",
+            test = "equalities")
     @Mend("sql/planner/optimizations/PredicatePushDown$Rewriter.visitAggregation")
     public static PlanNode filterWholeGroups(
             MethodHandle original, Object pusher, AggregationNode node, RewriteContext<Expression> context)
@@ -118,6 +129,7 @@ public final class EqualityMends {
         return pushUnlessItSplits(keys, original, pusher, node, context);
     }
 
+    @Fault.SameAs("EqualityMends.filterWholeGroups")
     @Mend("sql/planner/optimizations/PredicatePushDown$Rewriter.visitWindow")
     public static PlanNode filterWholePartitions(
             MethodHandle original, Object pusher, WindowNode node, RewriteContext<Expression> context)
@@ -125,6 +137,7 @@ public final class EqualityMends {
         return pushUnlessItSplits(node.getPartitionBy(), original, pusher, node, context);
     }
 
+    @Fault.SameAs("EqualityMends.filterWholeGroups")
     @Mend("sql/planner/optimizations/PredicatePushDown$Rewriter.visitTopNRanking")
     public static PlanNode filterWholeRankings(
             MethodHandle original, Object pusher, TopNRankingNode node, RewriteContext<Expression> context)
@@ -149,12 +162,18 @@ public final class EqualityMends {
                 IrUtils.combineConjuncts(splitting.get(true)));
     }
 
+    @Fault(
+            is =
+                    "A subquery's condition on the outer row, as `hour(t) = h`, is tested after such keys have been merged",
+            cure = "It is not moved there. If no other rule applies, the subquery is refused",
+            test = "equalities")
     @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitLimit")
     public static Optional<?> decorrelateLimit(MethodHandle original, Object visitor, LimitNode limit, Void context)
             throws Throwable {
         return unlessTwinsMerge((Optional<?>) original.invoke(visitor, limit, context));
     }
 
+    @Fault.SameAs("EqualityMends.decorrelateLimit")
     @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitTopN")
     public static Optional<?> decorrelateTopRows(MethodHandle original, Object visitor, TopNNode top, Void context)
             throws Throwable {

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.slice.Slice;
@@ -77,6 +78,7 @@ public final class ExpressionMends {
     private ExpressionMends() {}
 
     /** The rule turns consecutive values into a range, and would let a NULL among them match NULL. */
+    @Fault(is = "`x IN (1, 2, NULL)` is true for NULL", cure = "The rule skips a list that has a NULL", test = "lists")
     @Mend("sql/ir/optimizer/rule/SimplifyContinuousInValues.apply")
     public static Object keepListWithNull(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -87,6 +89,10 @@ public final class ExpressionMends {
     }
 
     /** The rule takes a value to be in any list that names it, which NaN is not. */
+    @Fault(
+            is = "`x IN (x, 5)` is true for NaN, and `CASE x WHEN x` takes that branch",
+            cure = "The rules skip such a list or `CASE`",
+            test = "lists")
     @Mend("sql/ir/optimizer/rule/RemoveRedundantInItems.apply")
     public static Object keepListWithOwnValue(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -99,6 +105,7 @@ public final class ExpressionMends {
     }
 
     /** The same for a simple CASE, whose branch is taken if it names the operand. */
+    @Fault.SameAs("ExpressionMends.keepListWithOwnValue")
     @Mend("sql/ir/optimizer/rule/RemoveRedundantMatchClauses.apply")
     public static Object keepBranchOfOwnValue(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -111,11 +118,16 @@ public final class ExpressionMends {
     }
 
     /** A short list is compiled to a switch on the bits of any type that is held in a {@code long}. */
+    @Fault(
+            is = "A short list compares `REAL`s and times with zones by their bits",
+            cure = "They are compared with `=`",
+            test = "lists")
     @Mend("sql/gen/InCodeGenerator.checkSwitchGenerationCase")
     public static Object compareListByValue(MethodHandle original, Type type, List<Expression> list) throws Throwable {
         return original.invoke(unlessBitsDiffer(type), list);
     }
 
+    @Fault.SameAs("ExpressionMends.compareListByValue")
     @Mend("sql/gen/columnar/InColumnarFilterGenerator.useSwitchCaseGeneration")
     public static boolean filterListByValue(MethodHandle original, Type type, List<Expression> list) throws Throwable {
         return (boolean) original.invoke(unlessBitsDiffer(type), list);
@@ -130,6 +142,7 @@ public final class ExpressionMends {
      * A comparison of rows is NULL if a field is. Only the inference of equalities asks about columns that are not NULL,
      * and it may go on as before, since it reasons from comparisons that are true.
      */
+    @Fault(is = "A comparison of rows is taken for never NULL", cure = "It may be NULL", test = "compared-rows")
     @Mend("sql/ir/IrExpressions.mayBeNull")
     public static boolean mayBeNull(
             MethodHandle original, PlannerContext planner, Expression expression, boolean columnsMayBeNull)
@@ -139,6 +152,7 @@ public final class ExpressionMends {
     }
 
     /** The rule would ask only whether one of the two rows is NULL as a whole. */
+    @Fault.SameAs("ExpressionMends.mayBeNull")
     @Mend("sql/ir/optimizer/rule/EvaluateIsNull.apply")
     public static Object keepTestOfComparedRows(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -158,6 +172,10 @@ public final class ExpressionMends {
     }
 
     /** {@code NOT a < b} would become {@code a >= b}, which differs for rows and arrays that hold a NaN. */
+    @Fault(
+            is = "Rows and arrays are taken to be in one order, also those that hold a NULL or a NaN",
+            cure = "Their comparisons stay as written, and only `=` and `IN` narrow a scan",
+            test = "compared-rows")
     @Mend("sql/planner/iterative/rule/PushDownNegationsExpressionRewriter$Visitor.rewriteCall")
     public static Expression keepNegatedOrderOfRows(
             MethodHandle original, Object visitor, Call call, Void context, Object rewriter) throws Throwable {
@@ -176,6 +194,7 @@ public final class ExpressionMends {
     }
 
     /** Ranges of values have no place for a row or an array that holds a NULL or a NaN. Only a list of equals may become one. */
+    @Fault.SameAs("ExpressionMends.keepNegatedOrderOfRows")
     @Mend("sql/planner/DomainTranslator$Visitor.createComparisonExtractionResult")
     public static Object rangeOfComparison(
             MethodHandle original, ComparisonOperator operator, Symbol column, Type type, Object value, boolean negated)
@@ -185,6 +204,7 @@ public final class ExpressionMends {
                 : original.invoke(operator, column, type, value, negated);
     }
 
+    @Fault.SameAs("ExpressionMends.keepNegatedOrderOfRows")
     @Mend("sql/planner/DomainTranslator$Visitor.processSimpleInPredicate")
     public static Object rangeOfList(MethodHandle original, Object translator, In in, Boolean negated)
             throws Throwable {
@@ -192,12 +212,20 @@ public final class ExpressionMends {
     }
 
     /** The rule takes a CASE of NULL to match no branch, which {@code WHEN IS DISTINCT FROM} can. */
+    @Fault(
+            is = "In a filter, `CASE NULL WHEN IS DISTINCT FROM x` takes no branch",
+            cure = "The rule skips it",
+            test = "functions")
     @Mend("sql/planner/iterative/rule/SimplifyFilterPredicate.simplify")
     public static Object keepCaseOfNull(MethodHandle original, Match match) throws Throwable {
         return IrExpressions.isConstantNull(match.operand()) ? Optional.empty() : original.invoke(match);
     }
 
     /** A field of a row's {@code TRY_CAST} would be cast alone, and so not be NULL when another field cannot be cast. */
+    @Fault(
+            is = "A field of a row's `TRY_CAST` has a value although the row is NULL",
+            cure = "The rule skips such a field",
+            test = "casts")
     @Mend("sql/planner/iterative/rule/UnwrapRowSubscript$Rewriter.rewriteSubscript")
     public static Expression keepTriedRow(
             MethodHandle original,
@@ -216,6 +244,10 @@ public final class ExpressionMends {
     }
 
     /** A {@code TRY} is removed from around whatever cannot fail, and Trino overlooks three things that can. */
+    @Fault(
+            is = "`TRY` is removed from around a field of what can fail, a cast of JSON, and `<` of rows or arrays",
+            cure = "They may fail",
+            test = "functions")
     @Mend("sql/ir/IrExpressions.mayFail")
     public static boolean mayFail(MethodHandle original, PlannerContext planner, Expression expression)
             throws Throwable {
@@ -228,6 +260,10 @@ public final class ExpressionMends {
     }
 
     /** The rule also counts on every implicit cast, and every division by a constant, although these can overflow. */
+    @Fault(
+            is = "`TRY` is removed from around an implicit cast, or a division by a constant, that overflows",
+            cure = "It stays around casts, and around functions that can fail",
+            test = "decimals")
     @Mend("sql/ir/optimizer/rule/RemoveRedundantTry.apply")
     public static Object keepTryOfOverflow(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -239,6 +275,11 @@ public final class ExpressionMends {
     }
 
     /** The rule casts the text as it stands, whose objects may have a key twice, and their keys in any order. */
+    @Fault(
+            is =
+                    "A cast of `json_parse` fails for a key that comes twice, and gives objects that differ from their equals",
+            cure = "The rule skips types that can hold objects",
+            test = "casts")
     @Mend("sql/ir/optimizer/rule/SpecializeCastWithJsonParse.apply")
     public static Object parseObjectsBeforeCast(
             MethodHandle original, Object rule, Expression expression, Session session, Object symbols, Object bindings)
@@ -257,6 +298,10 @@ public final class ExpressionMends {
     }
 
     /** Texts are taken to be in the order of their dates, which holds only for years of four digits. */
+    @Fault(
+            is = "`CAST(text AS date) < ...` loses the years that do not have four digits",
+            cure = "Such a comparison narrows no scan",
+            test = "casts")
     @Mend("sql/planner/DomainTranslator$Visitor.createVarcharCastToDateComparisonExtractionResult")
     public static Object rangeOfWrittenDates(
             MethodHandle original,
@@ -270,6 +315,10 @@ public final class ExpressionMends {
     }
 
     /** The rule looks neither at what the lambda extracts from, nor at the type of the elements. It is switched off. */
+    @Fault(
+            is = "`json_extract_scalar` inside `transform` reads another value",
+            cure = "The rule is switched off",
+            test = "functions")
     @Mend("sql/ir/optimizer/rule/SpecializeTransformWithJsonParse.apply")
     public static Object keepTransformOfJson(
             MethodHandle original,
@@ -282,6 +331,11 @@ public final class ExpressionMends {
     }
 
     /** A cast that loses something must not be moved from a column to the constant that it is compared with, nor may the constant overflow. */
+    @Fault(
+            is =
+                    "A cast that rounds a timestamp and gives it a zone is taken to lose nothing (trinodb/trino#30496). One from `VARCHAR` to `CHAR` fails a check. A constant near an end of its type overflows when it is given the column's type",
+            cure = "Such a cast stays on the column",
+            test = "casts, and `FarDatesTest`")
     @Mend("sql/planner/iterative/rule/UnwrapCastInComparison$Visitor.hasInjectiveImplicitCoercion")
     public static boolean castLosesNothing(MethodHandle original, Object rule, Type from, Type to, Object constant)
             throws Throwable {
@@ -296,6 +350,10 @@ public final class ExpressionMends {
     }
 
     /** Around a change of the clocks, local times are not in the order of their instants. */
+    @Fault(
+            is = "A constant in the repeated hour passes the wrong timestamps",
+            cure = "Near a change of the clocks the cast stays on the column",
+            test = "casts")
     @Mend("sql/planner/iterative/rule/UnwrapCastInComparison.isTimestampToTimestampWithTimeZoneInjectiveAt")
     public static boolean clocksAreSteady(MethodHandle original, ZoneId zone, Instant instant) {
         ZoneRules rules = zone.getRules();
@@ -312,6 +370,7 @@ public final class ExpressionMends {
     }
 
     /** A prefix that is longer than the column's type is no value of that type, and so cannot bound a range. */
+    @Fault(is = "`LIKE` fails if its prefix is longer than the column", cure = "It gives no range", test = "functions")
     @Mend("sql/planner/DomainTranslator$Visitor.createRangeDomain")
     public static Object rangeOfPrefix(MethodHandle original, Object translator, Type type, Slice prefix)
             throws Throwable {
@@ -323,6 +382,10 @@ public final class ExpressionMends {
     }
 
     /** A lambda would capture the names that a {@code Let} inside it binds, as if they were columns. */
+    @Fault(
+            is = "`NULLIF` and `BETWEEN` of a computed value fail in lambdas, `TRY` and recursive queries",
+            cure = "The name that a `Let` binds is not captured, and is renamed with its uses",
+            test = "lambdas")
     @Mend("sql/planner/iterative/rule/LambdaCaptureDesugaringRewriter$Visitor.rewriteLambda")
     public static Expression captureOnlyWhatIsUsed(
             MethodHandle original, Object visitor, Lambda lambda, Object context, Object rewriter) throws Throwable {
@@ -348,6 +411,10 @@ public final class ExpressionMends {
      * When a projection is pushed into a scan, the scan's columns get new names. The search for their uses misses what a
      * lambda captures, and takes the name that a {@code Let} binds for a column. There we push only the columns.
      */
+    @Fault(
+            is = "`CASE a WHEN b` and other captured columns fail right above a scan",
+            cure = "Only the columns of such an expression are pushed into the scan",
+            test = "lambdas")
     @Mend("sql/planner/PartialTranslator.extractPartialTranslations")
     public static Map<?, ?> findUsesOfColumns(MethodHandle original, Expression expression, Session session)
             throws Throwable {
@@ -368,6 +435,10 @@ public final class ExpressionMends {
      * The code for a simple CASE keeps whether its operand is NULL in a flag that the first test inside a branch clears, and
      * from then on takes NULL for zero. So we compile it as a searched CASE, over a name for the operand.
      */
+    @Fault(
+            is = "`CASE a WHEN ...` takes a NULL for zero if the value after `WHEN` has a condition of its own",
+            cure = "It is compiled as a searched `CASE`",
+            test = "lambdas")
     @Mend("sql/gen/ExpressionBytecodeCompiler$Visitor.visitMatch")
     @SuppressWarnings("unchecked") // The context is of the class that this visitor takes.
     public static Object compileAsSearchedCase(MethodHandle original, Object compiler, Match match, Object context) {
@@ -384,6 +455,12 @@ public final class ExpressionMends {
      * looks a value up by its hash, which says nothing about a row or an array that holds a NULL. So we leave it only
      * constants, and values without NULLs, and compare all else with {@code =}.
      */
+    @Fault(
+            is =
+                    "`(8, NULL) IN ((1, 2), (7, 7))` is NULL, and `(1, NULL) IN ((1, 2), (x, 7))` false. An item with a `NULLIF` or a `CASE` overwrites the value that is looked for",
+            cure =
+                    "Items that are not constants are compared with `=`, and a value that holds a NULL by a `contains` that can answer NULL",
+            test = "lists")
     @Mend("sql/gen/ExpressionBytecodeCompiler$Visitor.visitIn")
     @SuppressWarnings("unchecked") // The context is of the class that this visitor takes.
     public static Object lookUpOnlyPlainValues(MethodHandle original, Object compiler, In in, Object context)
@@ -438,6 +515,7 @@ public final class ExpressionMends {
     }
 
     /** When a plan is copied, the uses of a name that a {@code Let} binds are renamed, and the name itself is not. */
+    @Fault.SameAs("ExpressionMends.captureOnlyWhatIsUsed")
     @Mend("sql/planner/optimizations/SymbolMapper.map")
     public static Expression renameBoundNames(MethodHandle original, Object mapper, Expression expression)
             throws Throwable {

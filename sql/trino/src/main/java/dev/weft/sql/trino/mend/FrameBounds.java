@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.operator.PagesIndex;
 import io.trino.operator.PagesIndexComparator;
@@ -80,6 +81,10 @@ public final class FrameBounds {
         }
     }
 
+    @Fault(
+            is = "A `RANGE` frame fails if its offset leads beyond what the key's type holds",
+            cure = "`FrameBounds` makes such a bound NULL, which counts as beyond every key",
+            test = "`FarDatesTest`")
     @Mend("operator/WindowOperator.createFrameBoundComparators")
     @SuppressWarnings("unchecked")
     public static Map<FrameBoundKey, PagesIndexComparator> comparators(

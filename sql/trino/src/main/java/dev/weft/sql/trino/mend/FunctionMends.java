@@ -6,6 +6,7 @@ import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
 import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_NANOSECOND;
 
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
@@ -31,12 +32,14 @@ public final class FunctionMends {
     private FunctionMends() {}
 
     /** The cast is right only from 1970 on, so it is given the same time of the first day. */
+    @Fault(is = "The time of day is wrong before 1970", cure = "It is taken modulo a day first", test = "functions")
     @Mend("operator/scalar/timestamp/TimestampToTimeCast.cast")
     public static long timeOfDay(MethodHandle original, long fromPrecision, long toPrecision, long micros)
             throws Throwable {
         return (long) original.invokeExact(fromPrecision, toPrecision, Math.floorMod(micros, MICROSECONDS_PER_DAY));
     }
 
+    @Fault.SameAs("FunctionMends.timeOfDay")
     @Mend("operator/scalar/timestamp/TimestampToTimeCast.cast")
     public static long timeOfDay(MethodHandle original, long toPrecision, LongTimestamp timestamp) throws Throwable {
         long micros = Math.floorMod(timestamp.getEpochMicros(), MICROSECONDS_PER_DAY);
@@ -44,6 +47,10 @@ public final class FunctionMends {
     }
 
     /** Beyond milliseconds, days and months would be counted in UTC instead of in the first timestamp's zone. */
+    @Fault(
+            is = "Beyond a precision of milliseconds, `date_diff` counts days and months in UTC",
+            cure = "It counts them in the first timestamp's zone, as it does for the others",
+            test = "functions")
     @Mend("operator/scalar/timestamptz/DateDiff.diff")
     public static long unitsBetween(
             MethodHandle original, Slice unit, LongTimestampWithTimeZone from, LongTimestampWithTimeZone to) {
@@ -54,6 +61,10 @@ public final class FunctionMends {
     }
 
     /** A timestamp is rounded to milliseconds before it is formatted, which puts the end of a day into the next. */
+    @Fault(
+            is = "The last moment of a day is formatted as the next day",
+            cure = "What is finer than milliseconds is cut off, not rounded",
+            test = "functions")
     @Mend("operator/scalar/timestamp/DateFormat.format")
     public static Slice dateFormat(MethodHandle original, ConnectorSession session, long micros, Slice pattern)
             throws Throwable {
@@ -61,6 +72,7 @@ public final class FunctionMends {
         return (Slice) original.invokeExact(session, inWholeMillis, pattern);
     }
 
+    @Fault.SameAs("FunctionMends.dateFormat")
     @Mend("operator/scalar/timestamp/FormatDateTime.format")
     public static Slice formatDateTime(MethodHandle original, ConnectorSession session, long micros, Slice pattern)
             throws Throwable {
@@ -68,12 +80,17 @@ public final class FunctionMends {
     }
 
     /** Only the same two functions call this, for timestamps with a zone. */
+    @Fault.SameAs("FunctionMends.dateFormat")
     @Mend("type/DateTimes.roundToEpochMillis")
     public static long millisToFormat(MethodHandle original, LongTimestampWithTimeZone timestamp) {
         return timestamp.getEpochMillis();
     }
 
     /** The function {@code format} rounds likewise, to nanoseconds. Nothing else calls these three. */
+    @Fault(
+            is = "So it is in `format`, or fails there",
+            cure = "What is finer than nanoseconds is cut off",
+            test = "functions")
     @Mend("type/DateTimes.toLocalDateTime")
     public static LocalDateTime timestampToFormat(MethodHandle original, TimestampType type, Block block, int position)
             throws Throwable {
@@ -83,6 +100,7 @@ public final class FunctionMends {
                 : rounded.minusNanos(nanosAdded(((LongTimestamp) type.getObject(block, position)).getPicosOfMicro()));
     }
 
+    @Fault.SameAs("FunctionMends.timestampToFormat")
     @Mend("type/DateTimes.toZonedDateTime")
     public static ZonedDateTime instantToFormat(
             MethodHandle original, TimestampWithTimeZoneType type, Block block, int position) throws Throwable {
@@ -93,6 +111,7 @@ public final class FunctionMends {
                         nanosAdded(((LongTimestampWithTimeZone) type.getObject(block, position)).getPicosOfMilli()));
     }
 
+    @Fault.SameAs("FunctionMends.timestampToFormat")
     @Mend("operator/scalar/FormatFunction.toLocalTime")
     public static LocalTime timeToFormat(MethodHandle original, long picos) {
         return LocalTime.ofNanoOfDay(picos / PICOSECONDS_PER_NANOSECOND);
@@ -103,23 +122,36 @@ public final class FunctionMends {
     }
 
     /** The end of a slice would wrap round if its length is near the greatest bigint. */
+    @Fault(
+            is = "A slice of the greatest length is empty",
+            cure = "The length is at most the array's",
+            test = "functions")
     @Mend("operator/scalar/ArraySliceFunction.slice")
     public static Block slice(MethodHandle original, Type type, Block array, long from, long length) throws Throwable {
         return (Block) original.invokeExact(type, array, from, Math.min(length, array.getPositionCount()));
     }
 
     /** So would that of a part of a text or of a binary value. */
+    @Fault(
+            is = "`substr` fails for a length near the greatest integer",
+            cure = "The length is at most the value's",
+            test = "functions")
     @Mend("operator/scalar/StringFunctions.substring")
     public static Slice partOfText(MethodHandle original, Slice text, long from, long length) throws Throwable {
         return (Slice) original.invokeExact(text, from, Math.min(length, text.length()));
     }
 
+    @Fault.SameAs("FunctionMends.partOfText")
     @Mend("operator/scalar/VarbinaryFunctions.substr")
     public static Slice partOfBytes(MethodHandle original, Slice bytes, long from, long length) throws Throwable {
         return partOfText(original, bytes, from, length);
     }
 
     /** The width of the bounds can overflow, and rounding can put a value that is just within them outside. */
+    @Fault(
+            is = "A value within the bounds is put outside them, if they are far apart or it is very near one",
+            cure = "Wide bounds are scaled down, and the bucket is one of those within",
+            test = "functions")
     @Mend("operator/scalar/MathFunctions.widthBucket")
     public static long bucket(MethodHandle original, double value, double from, double to, long buckets)
             throws Throwable {
@@ -135,6 +167,7 @@ public final class FunctionMends {
     }
 
     /** With nothing to take away, the function would keep the duplicates. */
+    @Fault(is = "Duplicates stay if the second array is empty", cure = "They are removed", test = "functions")
     @Mend("operator/scalar/ArrayExceptFunction.except")
     public static Block arrayExcept(
             MethodHandle original,
@@ -155,6 +188,7 @@ public final class FunctionMends {
     }
 
     /** The function fails where a comparison is unknown. The mended lists of rows need the answer that {@code IN} gives. */
+    @Fault.SameAs("ExpressionMends.lookUpOnlyPlainValues")
     @Mend("operator/scalar/ArrayContains.contains")
     public static Boolean contains(MethodHandle original, MethodHandle equal, Block array, Object value)
             throws Throwable {
@@ -171,6 +205,10 @@ public final class FunctionMends {
     }
 
     /** One of Trino's matchers never finds a character of the pattern that takes two {@code char}s, such as an emoji. */
+    @Fault(
+            is = "A pattern with an emoji and `_` matches nothing",
+            cure = "`Wildcards` matches by code points",
+            test = "functions")
     @Mend("type/LikeFunctions.likeVarchar")
     public static boolean like(MethodHandle original, Slice text, LikePattern pattern) throws Throwable {
         String written = pattern.getPattern();
@@ -180,16 +218,19 @@ public final class FunctionMends {
     }
 
     /** {@code min_by} and {@code max_by} of n values ask for the size of a value that is NULL. */
+    @Fault(is = "`max_by(x, key, n)` fails if x is NULL", cure = "A NULL has no size", test = "functions")
     @Mend("spi/type/RowType.getFlatVariableWidthSize")
     public static int sizeOfRow(MethodHandle original, Object type, Block block, int position) throws Throwable {
         return block.isNull(position) ? 0 : (int) original.invoke(type, block, position);
     }
 
+    @Fault.SameAs("FunctionMends.sizeOfRow")
     @Mend("spi/type/ArrayType.getFlatVariableWidthSize")
     public static int sizeOfArray(MethodHandle original, Object type, Block block, int position) throws Throwable {
         return sizeOfRow(original, type, block, position);
     }
 
+    @Fault.SameAs("FunctionMends.sizeOfRow")
     @Mend("spi/type/MapType.getFlatVariableWidthSize")
     public static int sizeOfMap(MethodHandle original, Object type, Block block, int position) throws Throwable {
         return sizeOfRow(original, type, block, position);

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.heap.FoldedConstants;
 import dev.weft.sql.trino.heap.HeapGuard;
@@ -30,6 +31,10 @@ public final class HeapMends {
      * Trino cuts a large page into pieces, and copies them all before it counts any. A value that the page's rows share is
      * copied for each piece, so a page that takes a megabyte can come to gigabytes.
      */
+    @Fault(
+            is = "A page whose rows share a long value fills the heap as it is sent on",
+            cure = "`HeapMends` looks at the heap before each piece",
+            test = "`WideValuesTest`")
     @Mend("execution/buffer/PageSplitterUtil.splitAndSerializePage")
     public static List<?> piecesOf(MethodHandle original, Page page, PageSerializer serializer) throws Throwable {
         if (page.getSizeInBytes() <= PIECE_BYTES) {
@@ -46,6 +51,10 @@ public final class HeapMends {
      * An operator that fails while it sends its last pages never hands their buffers back. Their memory is booked to the task,
      * and would stay so after its end.
      */
+    @Fault(
+            is = "A task that fails while it sends its last pages keeps their memory booked for good",
+            cure = "`HeapMends` gives it back",
+            test = "`HeapMendsTest`")
     @Mend("operator/output/PagePartitioner.prepareForRelease")
     public static Metrics sendLastPages(MethodHandle original, PagePartitioner buffers, OperatorContext operator)
             throws Throwable {
@@ -62,6 +71,10 @@ public final class HeapMends {
     }
 
     /** Trino computes every constant of a statement while it plans, and keeps them all, whatever their size. */
+    @Fault(
+            is = "A short statement's constants fill the heap while it is planned",
+            cure = "`FoldedConstants` refuses them beyond an eighth of the heap",
+            test = "`FullHeapTest`")
     @Mend("sql/ir/optimizer/rule/EvaluateCall.apply")
     public static Object countConstant(
             MethodHandle original, Object rule, Expression call, Session session, Object symbols, Object bindings)
@@ -74,6 +87,10 @@ public final class HeapMends {
     }
 
     /** An operator that asks for one huge array fails with the JVM's error, which says neither what to do nor whose fault it is. */
+    @Fault(
+            is = "An operator that asks for one huge array fails with \"Java heap space\"",
+            cure = "The query is called too large, or crowded out",
+            test = "`WideValuesTest`")
     @Mend("operator/DriverContext.failed")
     public static void failed(MethodHandle original, Object driver, Throwable cause) throws Throwable {
         original.invoke(driver, HeapGuard.explained(cause));

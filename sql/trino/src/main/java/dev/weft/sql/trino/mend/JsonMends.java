@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
@@ -35,17 +36,29 @@ public final class JsonMends {
     private JsonMends() {}
 
     /** What the casts to JSON write with. */
+    @Fault(
+            is =
+                    "The JSON of a double or a real differs from what `json_parse` makes of its text, as `1.0E10` does from `1.0E+10`",
+            cure =
+                    "`JsonFractions` spells it as `json_parse` does. Other digits, as in `1.5` and `1.50`, still make another value",
+            test = "json, `JsonNumbersTest`")
     @Mend("util/JsonUtil.createJsonGenerator")
     public static JsonGenerator generator(MethodHandle original, Object mapper, SliceOutput bytes) throws Throwable {
         return JsonFractions.spellingAlike((JsonGenerator) original.invoke(mapper, bytes));
     }
 
+    @Fault(
+            is =
+                    "A part of a JSON value differs from its equal, since its keys are not sorted and its fractions are rounded or spelled in another way",
+            cure = "`SortedJson` copies it",
+            test = "json")
     @Mend("operator/scalar/JsonExtract$JsonValueJsonExtractor.extract")
     public static Slice extract(MethodHandle original, Object extractor, JsonParser parser) throws Throwable {
         return parser.hasCurrentToken() ? SortedJson.copyOf(parser) : (Slice) original.invoke(extractor, parser);
     }
 
     /** A string still comes without its quotes, as Trino's manual says. */
+    @Fault.SameAs("JsonMends.extract")
     @Mend("operator/scalar/JsonFunctions.jsonArrayGet")
     public static Slice element(MethodHandle original, Slice array, long index) throws Throwable {
         // Trino fails at a null if it counts from the end.
@@ -63,6 +76,7 @@ public final class JsonMends {
     }
 
     /** The parts of type JSON in a cast to an array, a map or a row. */
+    @Fault.SameAs("JsonMends.extract")
     @Mend("util/JsonUtil$BlockBuilderAppender.createBlockBuilderAppender")
     public static BlockBuilderAppender readerOfParts(MethodHandle original, Type type) throws Throwable {
         return type.equals(JSON)
@@ -70,6 +84,7 @@ public final class JsonMends {
                 : (BlockBuilderAppender) original.invokeExact(type);
     }
 
+    @Fault(is = "So does the JSON of a row", cure = "Its keys are sorted", test = "json")
     @Mend("operator/scalar/RowToJsonCast.toJsonObject")
     public static Slice rowAsJson(
             MethodHandle original, List<String> names, List<JsonGeneratorWriter> writers, SqlRow row)
@@ -82,6 +97,7 @@ public final class JsonMends {
     }
 
     /** The rows inside what is cast to JSON. */
+    @Fault.SameAs("JsonMends.rowAsJson")
     @Mend("util/JsonUtil$JsonGeneratorWriter.createJsonGeneratorWriter")
     public static JsonGeneratorWriter writerOfParts(MethodHandle original, Type type) throws Throwable {
         if (!(type instanceof RowType row)) {
@@ -124,12 +140,17 @@ public final class JsonMends {
         }
     }
 
+    @Fault(
+            is = "A cast of JSON first rounds a fraction to a double",
+            cure = "A fraction that a double would change is read as a decimal",
+            test = "json")
     @Mend("util/JsonUtil.currentTokenAsVarchar")
     public static Slice asText(MethodHandle original, JsonParser parser) throws Throwable {
         return JsonFractions.isAtLongOne(parser) ? utf8Slice(parser.getText()) : (Slice) original.invokeExact(parser);
     }
 
     /** Rounds a long fraction once, and lets Trino's method see whether that whole number fits. */
+    @Fault.SameAs("JsonMends.asText")
     @Mend("util/JsonUtil.currentTokenAsBigint")
     public static Long asBigint(MethodHandle original, JsonParser parser) throws Throwable {
         if (!JsonFractions.isAtLongOne(parser)) {
@@ -153,22 +174,26 @@ public final class JsonMends {
         });
     }
 
+    @Fault.SameAs("JsonMends.asText")
     @Mend("util/JsonUtil.currentTokenAsInteger")
     public static Long asInteger(MethodHandle original, JsonParser parser) throws Throwable {
         return asBigint(original, parser);
     }
 
+    @Fault.SameAs("JsonMends.asText")
     @Mend("util/JsonUtil.currentTokenAsSmallint")
     public static Long asSmallint(MethodHandle original, JsonParser parser) throws Throwable {
         return asBigint(original, parser);
     }
 
+    @Fault.SameAs("JsonMends.asText")
     @Mend("util/JsonUtil.currentTokenAsTinyint")
     public static Long asTinyint(MethodHandle original, JsonParser parser) throws Throwable {
         return asBigint(original, parser);
     }
 
     /** A variant holds a long fraction as a decimal, if that has room for it. */
+    @Fault.SameAs("JsonMends.asText")
     @Mend("util/variant/JsonVariantWriter.planValue")
     public static Object asVariant(MethodHandle original, JsonParser parser, JsonToken token, Object keys)
             throws Throwable {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.jsonpath.PathEvaluationContext;
 import io.trino.jsonpath.PathEvaluationException;
@@ -41,6 +42,11 @@ public final class JsonPathMends {
     private JsonPathMends() {}
 
     /** The input of these functions. */
+    @Fault(
+            is =
+                    "So do `json_value`, `json_query` and their like, for which a whole number beyond a bigint is an error",
+            cure = "A path returns and compares such numbers exactly",
+            test = "json")
     @Mend("operator/scalar/json/JsonInputFunctions.toJson")
     public static JsonNode treeOfText(MethodHandle original, Reader text, boolean failOnError) throws IOException {
         try {
@@ -54,6 +60,7 @@ public final class JsonPathMends {
     }
 
     /** A tree is held as a text between two operators. So is the mark of a malformed input, which is no JSON. */
+    @Fault.SameAs("JsonPathMends.treeOfText")
     @Mend("type/Json2016Type.getObject")
     public static Object treeInBlock(MethodHandle original, Object type, Block texts, int position) throws Throwable {
         if (texts.isNull(position)) {
@@ -68,6 +75,7 @@ public final class JsonPathMends {
     }
 
     /** What {@code json_array}, {@code json_object} and {@code json_query} make of a value of SQL. */
+    @Fault.SameAs("JsonMends.generator")
     @Mend("jsonpath/ir/SqlJsonLiteralConverter.getJsonNode")
     @SuppressWarnings("unchecked")
     public static Object treeOfValue(MethodHandle original, TypedValue value) throws Throwable {
@@ -81,6 +89,11 @@ public final class JsonPathMends {
         });
     }
 
+    @Fault(
+            is = "A path computes with doubles, so the `floor()` of 0.99999999999999999999 is 1",
+            cure =
+                    "It computes with a `PathNumber`, which is exact, until `double()` is called. A quotient that does not end is returned with 40 digits. Two whole numbers are still divided as in SQL",
+            test = "json, `JsonNumbersTest`")
     @Mend("jsonpath/JsonPathEvaluator.evaluate")
     public static List<?> evaluate(MethodHandle original, Object evaluator, JsonNode input, Object[] parameters)
             throws Throwable {
@@ -91,6 +104,7 @@ public final class JsonPathMends {
     }
 
     /** What a path returns or compares. A fraction is returned as a double if one holds it. */
+    @Fault.SameAs("JsonPathMends.treeOfText")
     @Mend("jsonpath/ir/SqlJsonLiteralConverter.getTypedValue")
     public static Object valueOf(MethodHandle original, JsonNode item) throws Throwable {
         return isExact(item) && (item.isBigInteger() || JsonFractions.isLong(item.decimalValue()))
@@ -99,6 +113,7 @@ public final class JsonPathMends {
     }
 
     /** What a path computes with. */
+    @Fault.SameAs("JsonPathMends.treeOfText")
     @Mend("jsonpath/ir/SqlJsonLiteralConverter.getNumericTypedValue")
     public static Object operandOf(MethodHandle original, JsonNode item) throws Throwable {
         return isExact(item) ? Optional.of(PathNumber.of(item.decimalValue())) : original.invoke(item);
@@ -108,6 +123,7 @@ public final class JsonPathMends {
         return item.isBigDecimal() || (item.isBigInteger() && !item.canConvertToLong());
     }
 
+    @Fault.SameAs("JsonPathMends.treeOfText")
     @Mend("jsonpath/PathPredicateEvaluationVisitor.compare")
     public static Boolean compare(MethodHandle original, Object visitor, Object test, TypedValue left, TypedValue right)
             throws Throwable {
@@ -128,6 +144,7 @@ public final class JsonPathMends {
     }
 
     /** Trino's arithmetic is left with what involves no exact number, and with what has no finite result. */
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.visitIrArithmeticBinary")
     public static List<?> arithmetic(
             MethodHandle original, Object visitor, IrArithmeticBinary node, PathEvaluationContext context)
@@ -170,16 +187,19 @@ public final class JsonPathMends {
         return new IrLiteral(Optional.of(value.getType()), value.getValueAsObject());
     }
 
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.negate")
     public static TypedValue negated(MethodHandle original, TypedValue value) throws Throwable {
         return value instanceof PathNumber exact ? exact.negated() : (TypedValue) original.invokeExact(value);
     }
 
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.getAbsoluteValue")
     public static TypedValue absolute(MethodHandle original, TypedValue value) throws Throwable {
         return value instanceof PathNumber exact ? exact.absolute() : (TypedValue) original.invokeExact(value);
     }
 
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.getFloor")
     public static TypedValue floor(MethodHandle original, TypedValue value) throws Throwable {
         return value instanceof PathNumber exact
@@ -187,6 +207,7 @@ public final class JsonPathMends {
                 : (TypedValue) original.invokeExact(value);
     }
 
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.getCeiling")
     public static TypedValue ceiling(MethodHandle original, TypedValue value) throws Throwable {
         return value instanceof PathNumber exact
@@ -195,6 +216,7 @@ public final class JsonPathMends {
     }
 
     /** The method {@code double()} asks for the rounding. */
+    @Fault.SameAs("JsonPathMends.evaluate")
     @Mend("jsonpath/PathEvaluationVisitor.getDouble")
     public static TypedValue rounded(MethodHandle original, TypedValue value) throws Throwable {
         return value instanceof PathNumber

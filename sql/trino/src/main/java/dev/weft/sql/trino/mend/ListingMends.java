@@ -3,6 +3,7 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.StandardErrorCode.UNSUPPORTED_TABLE_TYPE;
 
 import com.google.common.base.Throwables;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.Session;
 import io.trino.metadata.MetadataManager;
@@ -26,6 +27,10 @@ import java.util.function.UnaryOperator;
 public final class ListingMends {
     private ListingMends() {}
 
+    @Fault(
+            is = "A listing that names one table is empty if the lookup fails, as in an outage of the catalog",
+            cure = "The listing fails",
+            test = "`IcebergFiltersTest`")
     @Mend("metadata/MetadataManager.handleListingError")
     public static void lookupFailed(MethodHandle original, RuntimeException failure, Object name) throws Throwable {
         if (!showsNoTable(failure)) {
@@ -35,6 +40,10 @@ public final class ListingMends {
     }
 
     /** Connectors leave out a table that they cannot describe. Each such table is asked for by its name, which tells why. */
+    @Fault(
+            is = "A listing of many tables leaves out the columns or the comment of one that cannot be read",
+            cure = "Each such table is asked for by its name, and the listing fails with that",
+            test = "`IcebergFiltersTest`")
     @Mend("metadata/MetadataManager.listTableColumns")
     @SuppressWarnings("unchecked")
     public static List<TableColumnsMetadata> columns(
@@ -58,6 +67,7 @@ public final class ListingMends {
     }
 
     /** Connectors show no comment for a table that they cannot describe, so each table without one is asked again. */
+    @Fault.SameAs("ListingMends.columns")
     @Mend("metadata/MetadataManager.listRelationComments")
     @SuppressWarnings("unchecked")
     public static List<RelationCommentMetadata> comments(
@@ -93,6 +103,7 @@ public final class ListingMends {
     }
 
     /** The caller swallows every unchecked exception, so the failure passes it in a checked one. */
+    @Fault.SameAs("ListingMends.lookupFailed")
     @Mend("connector/system/TableCommentSystemTable.getRelationComment")
     public static Object comment(MethodHandle original, Object table, Object session, Object name) throws Throwable {
         try {
@@ -103,6 +114,7 @@ public final class ListingMends {
     }
 
     /** This unwraps what {@link #comment} has wrapped. */
+    @Fault.SameAs("ListingMends.lookupFailed")
     @Mend("connector/system/TableCommentSystemTable.addTableCommentForCatalog")
     public static void addComments(
             MethodHandle original, Object table, Object session, Object rows, Object catalog, Object name)

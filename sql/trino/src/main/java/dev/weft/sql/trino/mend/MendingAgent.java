@@ -72,8 +72,9 @@ public final class MendingAgent implements ClassFileTransformer {
     private volatile Map<String, List<Replacement>> ofLake;
 
     /** @param type of our method, whose first parameter is the handle on Trino's */
-    record Replacement(String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
-        boolean replaces(MethodModel method) {
+    public record Replacement(
+            String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
+        public boolean replaces(MethodModel method) {
             if (!method.methodName().equalsString(trinosMethod)
                     || method.flags().has(AccessFlag.BRIDGE)) {
                 return false;
@@ -133,7 +134,7 @@ public final class MendingAgent implements ClassFileTransformer {
                 .toList();
     }
 
-    private static List<Replacement> replacementsIn(ClassModel owner) {
+    public static List<Replacement> replacementsIn(ClassModel owner) {
         List<Replacement> all = new ArrayList<>();
         for (MethodModel method : owner.methods()) {
             targetOf(method)

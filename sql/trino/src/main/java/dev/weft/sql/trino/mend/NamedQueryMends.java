@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.mend;
 
 import com.google.common.collect.ImmutableListMultimap;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.mend.UseMark.Kind;
@@ -39,6 +40,10 @@ public final class NamedQueryMends {
     }
 
     /** Gives each use a {@link UseMark}, if the statement uses anything twice. */
+    @Fault(
+            is = "A `WITH` query or a view that is used twice is computed twice, and may give two results",
+            cure = "Each use gets a `UseMark`, by which the optimizer `OneResult` makes them agree",
+            test = "`UsedTwiceTest`")
     @Mend("sql/planner/RelationPlanner.visitTable")
     public static Object markUses(MethodHandle original, Object planner, Table table, Void context) throws Throwable {
         Object plan = original.invoke(planner, table, context);

@@ -7,6 +7,7 @@ import static io.trino.spi.type.RealType.REAL;
 import static io.trino.spi.type.SmallintType.SMALLINT;
 import static io.trino.spi.type.TinyintType.TINYINT;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.spi.type.Type;
 import java.lang.invoke.MethodHandle;
@@ -20,6 +21,10 @@ public final class ParquetMends {
      * A bloom filter holds hashes of the stored bytes. Trino hashes a whole number in the width of its SQL type, and a
      * floating one by its bits, which differ between the two zeros too.
      */
+    @Fault(
+            is = "A bloom filter hides the rows of a widened column, and -0.0 from `= 0`",
+            cure = "A whole number is looked up in both widths, and a floating one not at all",
+            test = "`IcebergFiltersTest`")
     @Mend("parquet/predicate/TupleDomainParquetPredicate.checkInBloomFilter")
     public static boolean mayHold(MethodHandle original, Object filter, Object value, Type type) throws Throwable {
         if (type == BIGINT || type == INTEGER || type == SMALLINT || type == TINYINT) {
@@ -31,6 +36,10 @@ public final class ParquetMends {
     }
 
     /** Trino takes the bounds of a double for doubles, also in a file from the time when the column was a real. */
+    @Fault(
+            is = "A file is called corrupt once its `real` is read as a `double`",
+            cure = "Its bounds are widened",
+            test = "`IcebergFiltersTest`")
     @Mend("parquet/predicate/TupleDomainParquetPredicate.getDomain")
     public static Object valuesBetween(
             MethodHandle original, Object column, Type type, List<?> lows, List<?> highs, boolean nulls, Object zone)

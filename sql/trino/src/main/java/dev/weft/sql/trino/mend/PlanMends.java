@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.reflect.PrivateMethod;
@@ -65,6 +66,11 @@ public final class PlanMends {
      * An aggregation without keys gives a row even for no input, and below a join that row would find partners. One
      * with keys merges twins, which the join's condition may tell apart.
      */
+    @Fault(
+            is =
+                    "An aggregation without keys below a join invents a row, and one with keys merges equal values that the join's condition tells apart",
+            cure = "It stays above the join",
+            test = "joins, groups")
     @Mend("sql/planner/iterative/rule/PushPartialAggregationThroughJoin.getPushedAggregation")
     public static Optional<?> pushOnlyGroupsBelowJoin(
             MethodHandle original,
@@ -84,6 +90,7 @@ public final class PlanMends {
     }
 
     /** The same below an outer join, where the aggregation's keys are the join's. */
+    @Fault.SameAs("PlanMends.pushOnlyGroupsBelowJoin")
     @Mend("sql/planner/iterative/rule/PushAggregationThroughOuterJoin.apply")
     public static Rule.Result pushOnlyGroupsBelowOuterJoin(
             MethodHandle original, Object rule, AggregationNode aggregation, Captures captures, Rule.Context context)
@@ -98,6 +105,10 @@ public final class PlanMends {
      * The rule makes a projection, over a distinct, over a left join. That computes the subquery's columns also for the
      * rows without a match, so we mark the matches and give the others NULL.
      */
+    @Fault(
+            is = "`LEFT JOIN LATERAL` computes values for a row without a match",
+            cure = "Matches are marked, and other rows get NULL",
+            test = "joins")
     @Mend("sql/planner/iterative/rule/TransformCorrelatedDistinctAggregationWithProjection.apply")
     public static Rule.Result projectOnlyMatches(
             MethodHandle original, Object rule, CorrelatedJoinNode lateral, Captures captures, Rule.Context context)
@@ -131,6 +142,10 @@ public final class PlanMends {
      * Trino takes a column of a subquery that merely repeats one of the outer query for that very column. But where the
      * subquery has no row, its columns are NULL. A cast to its own type keeps such a column apart, and is removed later.
      */
+    @Fault(
+            is = "An outer column that a lateral subquery repeats keeps its value for a row without a match",
+            cure = "The two columns are kept apart",
+            test = "joins")
     @Mend("sql/planner/optimizations/UnaliasSymbolReferences$Visitor.visitCorrelatedJoin")
     public static Object keepRepeatedColumnsApart(
             MethodHandle original, Object visitor, CorrelatedJoinNode lateral, Object context) throws Throwable {
@@ -165,6 +180,10 @@ public final class PlanMends {
     }
 
     /** The rule drops a side of one row whose columns are not used. In a full join with a condition, that row may stay without a match. */
+    @Fault(
+            is = "A `FULL JOIN` with a side of one row, whose columns are not used, loses that row if it has no match",
+            cure = "The rule skips a full join that has a condition",
+            test = "joins")
     @Mend("sql/planner/iterative/rule/ReplaceRedundantJoinWithSource.apply")
     public static Rule.Result keepConditionalFullJoin(
             MethodHandle original, Object rule, JoinNode join, Captures captures, Rule.Context context)
@@ -178,6 +197,11 @@ public final class PlanMends {
      * Trino pairs each left row with the rows of a {@code LATERAL}, an {@code UNNEST} or a {@code JSON_TABLE}, and so cannot
      * tell which of those have no match. In a right or full join they may not use the left row, so a plain join will do.
      */
+    @Fault(
+            is =
+                    "A `RIGHT` or `FULL JOIN` with a `LATERAL`, an `UNNEST` or a `JSON_TABLE` loses or repeats the right side's rows",
+            cure = "It is planned as a plain join",
+            test = "joins")
     @Mend("sql/planner/RelationPlanner.visitJoin")
     public static Object joinRightSideOnce(MethodHandle original, Object planner, Join join, Void context)
             throws Throwable {
@@ -201,6 +225,10 @@ public final class PlanMends {
     }
 
     /** Trino has no plan for a {@code LATERAL} with {@code USING}, and fails inside before it can say so. */
+    @Fault(
+            is = "`JOIN LATERAL ... USING`, which is not supported, gives an internal error",
+            cure = "The error says to write `ON`",
+            test = "joins")
     @Mend("sql/planner/RelationPlanner.planCorrelatedJoin")
     public static Object refuseLateralUsing(
             MethodHandle original, Object planner, Join join, Object left, Lateral lateral) throws Throwable {
@@ -235,6 +263,11 @@ public final class PlanMends {
      * row, and refuses a row that two source rows leave alone. We mark by whether the clause is one for matched rows, which is NULL
      * if none applies. The row's id would not do by itself, since an inserted row can have the same.
      */
+    @Fault(
+            is =
+                    "A `MERGE` doubles a row that two source rows reach through different clauses, and fails for a row that two of them leave alone",
+            cure = "It fails just if two clauses, or one twice, would change a row",
+            test = "`tables/changes.sql`")
     @Mend("sql/planner/QueryPlanner.createMergePipeline")
     public static Object changeEachRowOnce(
             MethodHandle original,
@@ -269,6 +302,10 @@ public final class PlanMends {
     }
 
     /** Under a {@code LIMIT}, a grouping without aggregates becomes a {@code DISTINCT}, which has no row for the total of no rows. */
+    @Fault(
+            is = "Under a `LIMIT`, a `ROLLUP` without aggregates has no total of no rows",
+            cure = "The limit stays above it",
+            test = "groups")
     @Mend("sql/planner/optimizations/LimitPushDown$Rewriter.visitAggregation")
     public static PlanNode limitAboveTotals(
             MethodHandle original, Object pusher, AggregationNode aggregation, RewriteContext<?> limit)
@@ -280,6 +317,10 @@ public final class PlanMends {
     }
 
     /** A limit with ties sorts its rows itself, so another limit must neither take its place nor move below it. */
+    @Fault(
+            is = "Under a `LIMIT`, `FETCH ... WITH TIES` takes any rows instead of the first",
+            cure = "The limit stays above it",
+            test = "groups")
     @Mend("sql/planner/optimizations/LimitPushDown$Rewriter.visitLimit")
     public static PlanNode limitAboveTies(
             MethodHandle original, Object pusher, LimitNode inner, RewriteContext<?> outer) throws Throwable {
@@ -289,6 +330,7 @@ public final class PlanMends {
                         : original.invoke(pusher, inner, outer));
     }
 
+    @Fault.SameAs("PlanMends.limitAboveTies")
     @Mend("sql/planner/iterative/rule/MergeLimits.apply")
     public static Rule.Result mergeOnlyPlainLimits(
             MethodHandle original, Object rule, LimitNode outer, Captures captures, Rule.Context context)
@@ -299,6 +341,10 @@ public final class PlanMends {
     }
 
     /** Ties would be chosen among the rows that the offset skips, and in another order than the one that it counts in. */
+    @Fault(
+            is = "Around a subquery with an `OFFSET`, `FETCH ... WITH TIES` takes other rows",
+            cure = "The ties stay above it",
+            test = "groups")
     @Mend("sql/planner/iterative/rule/PushLimitThroughOffset.apply")
     public static Rule.Result keepTiesAboveOffset(
             MethodHandle original, Object rule, LimitNode limit, Captures captures, Rule.Context context)
@@ -310,6 +356,10 @@ public final class PlanMends {
      * Trino leaves the order of a result to its limit with ties. But it drops a limit that takes all rows, and shares out
      * the rows of any other among threads. So we sort them afterwards, except in a subquery, where no order can be seen.
      */
+    @Fault(
+            is = "The rows of `ORDER BY ... FETCH ... WITH TIES` come in any order",
+            cure = "They are sorted afterwards",
+            test = "groups")
     @Mend("sql/planner/QueryPlanner.limit")
     public static Object sortAfterTies(
             MethodHandle original, Object planner, Object source, Optional<?> limit, Optional<?> order)
@@ -332,6 +382,10 @@ public final class PlanMends {
     }
 
     /** The distinct aggregates would be computed apart and joined by their keys, which loses a key that is NULL or NaN. */
+    @Fault(
+            is = "Two distinct aggregates over an attached table lose the group whose key is NULL or NaN",
+            cure = "Only those without keys are computed apart",
+            test = "`OtherPeoplesFilesTest`")
     @Mend(
             "sql/planner/iterative/rule/MultipleDistinctAggregationsToSubqueries.isAggregationCandidateForSplittingToSubqueries")
     public static boolean canComputeApart(MethodHandle original, AggregationNode aggregation) throws Throwable {
@@ -339,6 +393,10 @@ public final class PlanMends {
     }
 
     /** The rule takes each argument of an aggregate for a column, and fails for a lambda. */
+    @Fault(
+            is = "`reduce_agg` fails beside a distinct aggregate",
+            cure = "The rule skips aggregates with lambdas",
+            test = "groups")
     @Mend("sql/planner/iterative/rule/OptimizeMixedDistinctAggregations.canUsePreAggregate")
     public static boolean canGroupByArguments(MethodHandle original, AggregationNode aggregation) throws Throwable {
         return (boolean) original.invoke(aggregation)
@@ -348,6 +406,10 @@ public final class PlanMends {
     }
 
     /** A subquery that groups by a column of the outer query cannot become a join this way. Trino fails a check instead of saying so. */
+    @Fault(
+            is = "A lateral `DISTINCT` of an outer column fails a check",
+            cure = "It is refused as other unsupported correlations are",
+            test = "joins")
     @Mend("sql/planner/optimizations/PlanNodeDecorrelator$DecorrelatingVisitor.visitAggregation")
     public static Optional<?> decorrelateGroups(
             MethodHandle original, Object visitor, AggregationNode aggregation, Void context) throws Throwable {
@@ -359,6 +421,10 @@ public final class PlanMends {
     }
 
     /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. */
+    @Fault(
+            is = "A join of `CHAR` to `VARCHAR` loses rows",
+            cure = "The keys of such a join filter no scan",
+            test = "joins")
     @Mend("sql/planner/iterative/rule/RemoveUnsupportedDynamicFilters$Rewriter.isSupportedDynamicFilterExpression")
     public static boolean canFilterByKeys(MethodHandle original, Object rewriter, Expression key) throws Throwable {
         return !(key instanceof Cast cast && cast.expression().type() instanceof CharType)
@@ -366,11 +432,16 @@ public final class PlanMends {
     }
 
     /** A client may set the most partitions below the fewest, which the planner takes for an internal error. */
+    @Fault(
+            is = "A low `max_hash_partition_count` fails a check",
+            cure = "The fewest partitions are at most the most",
+            test = "lambdas")
     @Mend("SystemSessionProperties.getMinHashPartitionCount")
     public static int fewestPartitions(MethodHandle original, Session session) throws Throwable {
         return Math.min((int) original.invoke(session), SystemSessionProperties.getMaxHashPartitionCount(session));
     }
 
+    @Fault.SameAs("PlanMends.fewestPartitions")
     @Mend("SystemSessionProperties.getMinHashPartitionCountForWrite")
     public static int fewestPartitionsOfWrite(MethodHandle original, Session session) throws Throwable {
         return fewestPartitions(original, session);

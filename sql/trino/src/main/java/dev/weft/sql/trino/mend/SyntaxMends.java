@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -25,6 +26,11 @@ public final class SyntaxMends {
     private SyntaxMends() {}
 
     /** @return whether the two are the same, or null if their children decide that */
+    @Fault(
+            is =
+                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, and types of rows whose names differ in case",
+            cure = "These parts are compared too",
+            test = "lookalikes")
     @Mend("sql/planner/ScopeAware.scopeAwareComparison")
     public static Boolean areTheSame(MethodHandle original, Object comparer, Node left, Node right) throws Throwable {
         if (left instanceof Corresponding) {
@@ -57,6 +63,10 @@ public final class SyntaxMends {
     }
 
     /** Trino checks a view with its parameters, but stores it with their question marks. */
+    @Fault(
+            is = "A prepared view is stored with its question marks, and cannot be read",
+            cure = "It is refused",
+            test = "`tables/assignments`")
     @Mend("execution/CreateViewTask.execute")
     public static Object createView(
             MethodHandle original, Object task, CreateView view, Object query, List<?> parameters, Object warnings)

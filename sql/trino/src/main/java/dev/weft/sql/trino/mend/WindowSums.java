@@ -5,6 +5,7 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
 
 import dev.weft.sql.preempt.Checkpoint;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.operator.aggregation.BigintAverageAggregations;
 import io.trino.operator.aggregation.BigintSumAggregation;
@@ -38,6 +39,10 @@ public final class WindowSums {
 
     private WindowSums() {}
 
+    @Fault(
+            is = "A moving `sum` or `avg` keeps the damage of an outlier, and one of bigints wraps round",
+            cure = "`WindowSums` are exact",
+            test = "windows")
     @Mend("operator/aggregation/ParametricAggregationImplementation.getWindowAccumulator")
     public static Optional<?> accumulator(MethodHandle original, Object aggregate) throws Throwable {
         return ((Optional<?>) original.invoke(aggregate))

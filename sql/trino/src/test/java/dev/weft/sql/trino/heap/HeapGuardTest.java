@@ -3,12 +3,15 @@ package dev.weft.sql.trino.heap;
 import static io.trino.spi.StandardErrorCode.CLUSTER_OUT_OF_MEMORY;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.cluster.base.Heap;
 import io.trino.execution.TaskId;
 import io.trino.memory.LocalMemoryManager;
 import io.trino.memory.NodeMemoryConfig;
 import io.trino.spi.ErrorCode;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,18 @@ final class HeapGuardTest {
     void itIsCrowdedOutByMemoryThatNoQueryHolds() {
         bytesOfNoQuery = Heap.BYTES / 3 * 2;
         assertThat(refusalOfTheScan()).isEqualTo(CLUSTER_OUT_OF_MEMORY.toErrorCode());
+    }
+
+    @Test
+    void wantOfHeapIsToldFromWantOfOtherMemory() {
+        assertThat(catchThrowable(() -> Arrays.fill(new long[Integer.MAX_VALUE], 0)))
+                .matches(HeapGuard::isWantOfHeap);
+        assertThat(catchThrowable(() -> Arena.ofAuto().allocate(1L << 50)))
+                .isInstanceOf(OutOfMemoryError.class)
+                .matches(failure -> !HeapGuard.isWantOfHeap(failure));
+        assertThat(catchThrowable(() -> Arena.global().allocate(1L << 60)))
+                .isInstanceOf(OutOfMemoryError.class)
+                .matches(failure -> !HeapGuard.isWantOfHeap(failure));
     }
 
     private ErrorCode refusalOfTheScan() {

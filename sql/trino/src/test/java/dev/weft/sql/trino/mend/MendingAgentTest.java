@@ -44,14 +44,4 @@ final class MendingAgentTest {
         }
         assertThat(replacements).hasSize((int) marked);
     }
-
-    @Test
-    void thePageListsEachMend() throws IOException {
-        String table = Files.readString(Path.of("../../sql/trino/README.md"))
-                .split("\n## Mended faults\n")[1]
-                .split("\n## ")[0];
-        assertThat(replacements)
-                .allSatisfy(mend -> assertThat(table)
-                        .contains(mend.trinosClass().substring("io/trino/".length()) + "." + mend.trinosMethod()));
-    }
 }
