@@ -28,8 +28,11 @@ import dev.weft.store.node.StoreNode;
 import io.trino.spi.connector.SchemaTableName;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +50,7 @@ final class MillionFilesTest {
                 PortRange ports = PortRange.claim(1)) {
             try (Sql sql = cluster.connect()) {
                 sql.execute("CREATE TABLE readings (id BIGINT, reading VARCHAR)");
-                addSyntheticFiles(cluster, directory, ports.first());
+                addFiles(cluster, directory, ports.first(), MillionFilesTest::syntheticFiles);
                 sql.execute("INSERT INTO readings VALUES (500000123, 'real')");
 
                 assertThat(sql.value(LOOKUP)).isEqualTo("real");
@@ -66,8 +69,53 @@ final class MillionFilesTest {
         }
     }
 
+    /** All entries name the same file, and have the summaries of a wide table. Together they are larger than the heap. */
+    @Test
+    void optimizeMergesMoreFilesThanTheHeapCouldList(@TempDir Path directory) {
+        try (LocalCluster cluster = LocalCluster.of(1).javaOptions("-Xmx512m").start();
+                PortRange ports = PortRange.claim(1);
+                Sql sql = cluster.connect()) {
+            sql.execute("CREATE TABLE readings AS SELECT 7 AS id");
+            FileRef file = FileRef.parse((String) sql.value("SELECT file FROM \"readings$files\""));
+            Map<String, ColumnSummary> wide = IntStream.range(0, 500)
+                    .boxed()
+                    .collect(Collectors.toMap(
+                            column -> "c" + column, _ -> ColumnSummary.between(BIGINT, 1L, 2L, 1, 0, 8)));
+            addFiles(
+                    cluster,
+                    directory,
+                    ports.first(),
+                    (_, _) -> Collections.nCopies(9_999, ManifestEntry.ofFile(file, 1, 0, wide)));
+
+            assertThat(sql.rows("ALTER TABLE readings EXECUTE optimize")).contains(List.of("files_read", 10_000L));
+
+            assertThat(sql.longValue("SELECT sum(id) FROM readings")).isEqualTo(70_000);
+            assertThat(sql.longValue("SELECT count(*) FROM \"readings$files\"")).isLessThan(20);
+        }
+    }
+
+    private static List<ManifestEntry> syntheticFiles(Store store, OpenLease open) {
+        FileRef real = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
+                .ref();
+        return IntStream.range(0, FILES)
+                .mapToObj(index -> {
+                    // Each file covers the upper half of its thousand ids, which leaves room for the real row.
+                    long last = (long) index * ROWS_PER_FILE + 999;
+                    return ManifestEntry.ofFile(
+                            new FileRef(new FileId(open.lease().number(), index), real.group(), 40_000_000, 0, false),
+                            ROWS_PER_FILE,
+                            0,
+                            Map.of(
+                                    "id",
+                                    ColumnSummary.between(
+                                            BIGINT, last - 499, last, ROWS_PER_FILE, 0, 8 * ROWS_PER_FILE)));
+                })
+                .toList();
+    }
+
     /** Joins the cluster as a node, commits as a gateway would, and leaves. */
-    private static void addSyntheticFiles(LocalCluster cluster, Path directory, int port) {
+    private static void addFiles(
+            LocalCluster cluster, Path directory, int port, BiFunction<Store, OpenLease, List<ManifestEntry>> entries) {
         NodeSettings settings = NodeSettings.builder(directory, List.of(new Address("127.0.0.1", cluster.port())), port)
                 .secret(Secret.read(cluster.dir().resolve("secret")))
                 .computes(false)
@@ -75,23 +123,7 @@ final class MillionFilesTest {
         try (ClusterNode node = ClusterNode.start(settings);
                 Store store = StoreNode.start(node, directory);
                 OpenLease open = store.openLease("synthetic files")) {
-            FileRef real = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
-                    .ref();
-            List<ManifestEntry> files = IntStream.range(0, FILES)
-                    .mapToObj(index -> {
-                        // Each file covers the upper half of its thousand ids, which leaves room for the real row.
-                        long last = (long) index * ROWS_PER_FILE + 999;
-                        return ManifestEntry.ofFile(
-                                new FileRef(
-                                        new FileId(open.lease().number(), index), real.group(), 40_000_000, 0, false),
-                                ROWS_PER_FILE,
-                                0,
-                                Map.of(
-                                        "id",
-                                        ColumnSummary.between(
-                                                BIGINT, last - 499, last, ROWS_PER_FILE, 0, 8 * ROWS_PER_FILE)));
-                    })
-                    .toList();
+            List<ManifestEntry> files = entries.apply(store, open);
             Relation.Table table = Tables.table(node.catalog().snapshot(), NAME).orElseThrow();
             new TableCommitter(node.catalog(), store, new ManifestTree(store, 0))
                     .change(

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,25 @@ final class PruningTest {
         assertThat(Footprint.of(sql, blocks).rowsRead()).isEqualTo(16);
         assertThat(Footprint.of(sql, blocks + " AND row_block = 1 AND col_block = 2"))
                 .isEqualTo(new Footprint(1L, 1, 1, 1));
+    }
+
+    /** With so many files of so many columns, each writer lists its own in a manifest. */
+    @Test
+    void filesThatTheirWritersHaveListedAreSkippedChangedAndMerged() {
+        String columns = IntStream.range(0, 200)
+                .mapToObj(n -> "day + " + n + " AS c" + n)
+                .collect(Collectors.joining(", "));
+        sql.execute(
+                "CREATE TABLE days WITH (partitioned_by = ARRAY['day']) AS SELECT day, %s FROM UNNEST(sequence(1, 400)) t(day)"
+                        .formatted(columns));
+        String lookup = "SELECT sum(c9) FROM days WHERE day = 77";
+
+        assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(86L, 1, 1, 1));
+        assertThat(sql.execute("UPDATE days SET c9 = 0 WHERE day IN (77, 78)")).isEqualTo(2);
+        assertThat(sql.rows("ALTER TABLE days EXECUTE optimize"))
+                .containsExactlyInAnyOrder(List.of("files_read", 400L), List.of("files_written", 400L));
+        assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(0L, 1, 1, 1));
+        assertThat(sql.longValue("SELECT sum(c0) FROM days")).isEqualTo(400 * 401 / 2);
     }
 
     @Test
