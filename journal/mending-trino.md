@@ -62,3 +62,9 @@ Not read were the rules that place exchanges, reorder joins, prune columns or pu
 | About 70 operations on times | The same at other precisions | [Months in UTC](bugs/precise-timestamps-counted-months-in-utc.md) |
 
 Reading and aiming found more again, above all [subqueries that were taken for one](bugs/different-subqueries-were-taken-for-one.md), and two more faults of limits with ties. Each search so far has found wrong answers, so more are likely.
+
+## Knowing what to read again
+
+The agent notices a method that is gone, but not one whose body has changed. So each mend has a hash of the method that it wraps. A hash of the class file would change with any other method, and one of the method's bytes with the
+constant pool. We hash its instructions as ASM prints them, with its lambdas, and without line numbers. The hashes lie in one file for each module, since one in each annotation would have to be pasted by hand.
+The table of mends was kept by hand, and a test saw only that each name was in it. Its texts now stand on the mends, and the table is made from them.

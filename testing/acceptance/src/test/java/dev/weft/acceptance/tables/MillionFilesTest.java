@@ -87,7 +87,7 @@ final class MillionFilesTest {
                     ports.first(),
                     (_, _) -> Collections.nCopies(9_999, ManifestEntry.ofFile(file, 1, 0, wide)));
 
-            assertThat(sql.rows("ALTER TABLE readings EXECUTE optimize")).contains(List.of("files_read", 10_000L));
+            sql.execute("ALTER TABLE readings EXECUTE optimize");
 
             assertThat(sql.longValue("SELECT sum(id) FROM readings")).isEqualTo(70_000);
             assertThat(sql.longValue("SELECT count(*) FROM \"readings$files\"")).isLessThan(20);

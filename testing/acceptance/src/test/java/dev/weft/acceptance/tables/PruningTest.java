@@ -72,8 +72,9 @@ final class PruningTest {
 
         assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(86L, 1, 1, 1));
         assertThat(sql.execute("UPDATE days SET c9 = 0 WHERE day IN (77, 78)")).isEqualTo(2);
-        assertThat(sql.rows("ALTER TABLE days EXECUTE optimize"))
-                .containsExactlyInAnyOrder(List.of("files_read", 400L), List.of("files_written", 400L));
+        sql.execute("ALTER TABLE days EXECUTE optimize");
+        assertThat(sql.rows("SELECT operation, file_count FROM \"days$versions\" WHERE version = 3"))
+                .containsExactly(List.of("OPTIMIZE", 400L));
         assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(0L, 1, 1, 1));
         assertThat(sql.longValue("SELECT sum(c0) FROM days")).isEqualTo(400 * 401 / 2);
     }

@@ -45,7 +45,7 @@ public final class NamedQueryMends {
             cure = "Each use gets a `UseMark`, by which the optimizer `OneResult` makes them agree",
             test = "`UsedTwiceTest`")
     @Mend("sql/planner/RelationPlanner.visitTable")
-    public static Object markUses(MethodHandle original, Object planner, Table table, Void context) throws Throwable {
+    public static Object markUses(MethodHandle original, Object planner, Table table, Object context) throws Throwable {
         Object plan = original.invoke(planner, table, context);
         var mends = new NamedQueryMends(planner);
         Query query = mends.analysis.getNamedQuery(table);

@@ -23,9 +23,9 @@ public final class SharedResultOperator implements Operator {
     private final PageDeserializer deserializer;
 
     /** Null once there is a winner. */
-    private @Nullable Spool own;
+    private @Nullable PageSpool own;
 
-    private @Nullable Spool winner;
+    private @Nullable PageSpool winner;
     private int nextPage;
 
     /** @param channels those of the input that are the result's columns */
@@ -71,7 +71,7 @@ public final class SharedResultOperator implements Operator {
     @Override
     public void addInput(Page page) {
         if (own != null && page.getPositionCount() > 0) {
-            context.localUserMemoryContext().setBytes(Spool.MEMORY_BYTES + page.getSizeInBytes());
+            context.localUserMemoryContext().setBytes(PageSpool.MEMORY_BYTES + page.getSizeInBytes());
             own.add(serializer.serialize(page.getColumns(channels)));
             results.winner(task, result).ifPresent(this::follow);
         }
@@ -87,7 +87,7 @@ public final class SharedResultOperator implements Operator {
         }
     }
 
-    private void follow(Spool first) {
+    private void follow(PageSpool first) {
         discardOwn();
         winner = first;
     }

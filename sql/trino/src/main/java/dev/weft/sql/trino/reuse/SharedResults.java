@@ -24,9 +24,9 @@ public final class SharedResults {
     private final Path folder;
     private final LongConsumer diskSpace;
     private final PagesSerdeFactory serde;
-    private final Map<QueryId, Map<Key, Spool>> winners = new HashMap<>();
+    private final Map<QueryId, Map<Key, PageSpool>> winners = new HashMap<>();
 
-    /** @param diskSpace as for a {@link Spool} */
+    /** @param diskSpace as for a {@link PageSpool} */
     public SharedResults(Path folder, LongConsumer diskSpace, BlockEncodingSerde blocks) {
         this.folder = folder;
         this.diskSpace = diskSpace;
@@ -41,7 +41,7 @@ public final class SharedResults {
         }
         query.addStateChangeListener(state -> {
             if (state.isDone()) {
-                forget(id).values().forEach(Spool::close);
+                forget(id).values().forEach(PageSpool::close);
             }
         });
     }
@@ -50,7 +50,7 @@ public final class SharedResults {
         return winners.containsKey(query);
     }
 
-    private synchronized Map<Key, Spool> forget(QueryId query) {
+    private synchronized Map<Key, PageSpool> forget(QueryId query) {
         return Optional.ofNullable(winners.remove(query)).orElse(Map.of());
     }
 
@@ -58,21 +58,21 @@ public final class SharedResults {
         return serde;
     }
 
-    Spool newSpool() {
-        return new Spool(folder, diskSpace);
+    PageSpool newSpool() {
+        return new PageSpool(folder, diskSpace);
     }
 
-    synchronized Optional<Spool> winner(TaskId task, SharedResultHandle result) {
+    synchronized Optional<PageSpool> winner(TaskId task, SharedResultHandle result) {
         return Optional.ofNullable(winnersOf(task).get(new Key(task.attemptId(), result)));
     }
 
     /** Returns whether a complete spool is the first. If so, it is no longer the caller's to close. */
-    synchronized boolean offer(TaskId task, SharedResultHandle result, Spool complete) {
+    synchronized boolean offer(TaskId task, SharedResultHandle result, PageSpool complete) {
         return winnersOf(task).putIfAbsent(new Key(task.attemptId(), result), complete) == null;
     }
 
-    private Map<Key, Spool> winnersOf(TaskId task) {
-        Map<Key, Spool> results = winners.get(task.queryId());
+    private Map<Key, PageSpool> winnersOf(TaskId task) {
+        Map<Key, PageSpool> results = winners.get(task.queryId());
         if (results == null) {
             throw new TrinoException(
                     GENERIC_INTERNAL_ERROR, "The statement has ended, or does not run on this gateway");

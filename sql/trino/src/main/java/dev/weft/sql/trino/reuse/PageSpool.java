@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Serialized pages that are written once and can be read any number of times, which Trino's spills cannot. The first few stay in memory.
  * The file is no channel, because the interrupt that cancels one reader would close that for all.
  */
-final class Spool implements AutoCloseable {
+final class PageSpool implements AutoCloseable {
     static final int MEMORY_BYTES = 256 << 10;
 
     private record Extent(long offset, int length, long checksum) {}
@@ -33,7 +33,7 @@ final class Spool implements AutoCloseable {
     private @Nullable RandomAccessFile file;
 
     /** @param diskSpace told of the bytes that are about to be written, which it may refuse, and with a minus of those that are freed */
-    Spool(Path folder, LongConsumer diskSpace) {
+    PageSpool(Path folder, LongConsumer diskSpace) {
         this.folder = folder;
         this.diskSpace = diskSpace;
     }

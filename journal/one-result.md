@@ -1,0 +1,42 @@
+# One result for a query that is used twice
+
+**The problem.** Trino plans a `WITH` query or a view anew for each use. TPC-H's query 15 showed that the copies [disagree](bugs/query-used-twice-had-two-results.md) in the last bits of a sum. They also disagree on ties, on a `LIMIT`, on most aggregates, and on anything random.
+
+## The options
+
+| Option | Why or why not |
+|---|---|
+| Run the statement as `repeatable_results` does | It mends sums and ties, but refuses `random()`, `LIMIT` without an order, `corr`, `array_agg` and `max_by`. Those are ordinary |
+| Make each use deterministic: order every aggregate's input, sort under every limit, hash rows for `random()` | An ordered aggregate holds all its rows and cannot spill. Ties must be broken by the same columns in each use, although each is pruned differently. Every construct needs a rule of its own, and a missing rule is a wrong answer |
+| Run the query first, into a temporary table | It needs a second statement with the same snapshot, rights, admission and restarts, and a synced write for ten rows |
+| Let one use compute, and the others wait for it | Trino starts a join's probe side only once its build side has ended, and cancels the stages under a satisfied `LIMIT`. A use could wait for ever |
+| **Let every use compute, and all pass on the rows of the first to finish** | Nobody waits for anybody, the plan stays a tree, and it knows nothing of any construct. It does no more work than before, but the rows meet on one node |
+| **Make sums exact, and leave each use by itself** | Enough for the most common case. Each use keeps its own filters and its own distribution |
+
+The first four were ruled out on paper. We use the last where `Steadiness` knows every node of the query, and the one before it for all else. A node that is missing from that list costs time, and never an answer.
+Sharing alone would have been less code. But a year's totals that six uses each filter in another way would be computed whole by all six, and gathered.
+
+## What it costs
+
+One dedicated gateway and two workers, on a machine whose load was about twice its cores, so only the processor time means much. TPC-H's `lineitem` at scale 1, as doubles. Medians of the last two thirds of 20 runs, or of 6 for the last row.
+
+| Statement | Way | Right before | Right after | Processor time before | After | Time before | After |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Query 15 | Exact sums | 11 of 20 | 20 of 20 | 0.83 s | 0.81 s | 0.85 s | 1.49 s |
+| The same sums, used once | Untouched | | | 0.50 s | 0.44 s | 0.41 s | 0.43 s |
+| The supplier with the largest `corr` | Shared, 10,000 rows | 6 of 20 | 20 of 20 | 1.04 s | 1.01 s | 0.57 s | 0.60 s |
+| Each row joined to the one before it by `row_number` | Shared, 6 million rows | | | 26.7 s | 23.2 s | 10.8 s | 8.0 s |
+
+## Details that mattered
+
+- The plan does not say which parts are the same query, so a mend marks each use. A node of our own would not survive the copying that unrolls a recursion, so the mark is a filter that is always true. It holds a secret, or a statement could write one itself.
+- Each step of a recursion has its own copy of all steps before it. So a random walk was wrong too, with a single use.
+- A view's text is parsed for each use. A `WITH` query inside it is therefore known by its view and its place in the text, and a view by its name and the user whose rights it has.
+- A model's source gets no marks. It is repeatable already, and its ties go by the names of its symbols, which a mark would change.
+- Nothing is pushed through a shared result. `NarrowSharedResults` gives it the union of the columns and conditions of its uses, so that two lookups stay lookups.
+- A wrong guess: we took the function's catalog for a formality. The first run failed, since the catalog must be a part of the transaction.
+
+## What is left
+
+A shared result must fit on the gateway's disk, once for each use that is still computing, and passes through one thread for each use. To spread it, the uses would have to agree on one winner across nodes. A folder of Parquet files that another program changes
+during the statement can still look different to two scans, as it can without `WITH`.
