@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
+import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.compress.v3.lz4.Lz4JavaDecompressor;
 import io.airlift.slice.Slice;
@@ -16,6 +17,10 @@ public final class CodecMends {
     private CodecMends() {}
 
     /** The codec LZ4 means Hadoop's frames to some writers and a bare block to others, and nothing in a file says which. */
+    @Fault(
+            is = "Parquet in Brotli, or in LZ4 without Hadoop's frames, is called corrupt",
+            cure = "We decompress it",
+            test = "`OrdinaryParquetTest`")
     @Mend("parquet/ParquetCompressionUtils.decompress")
     public static Slice decompress(MethodHandle original, Object file, CompressionCodec codec, Slice page, int size)
             throws Throwable {
