@@ -29,6 +29,39 @@ either, since they age. So a version must pass on both, and a person can overrul
 
 After that night the latest version had an AUC of 0.32 on June, and `published` still had 0.67.
 
+## What else withholds a result
+
+Comparing with the published version missed a first job that had learned nothing, a night that skipped 38% of its rows, and declines that add up.
+
+| Question | Choice | Instead of |
+|---|---|---|
+| Which constant | The best one on the held-out rows themselves, under their weights: the classes' shares, the mean or the quantile | The training rows' constant, which a shifted holdout makes easy to beat |
+| Who may publish a result that is no better | A person, by `PUBLISH`, since a holdout of one class makes every model fail. Nobody publishes initial weights | A restore or a clone, which publish on the way to something else |
+| Where rows are counted | In the scan that draws the batches, which sees them all. The counts are whole numbers of a frozen source, so any attempt finds the same | A scan of their own at the end, which `STOP TRAINING` cannot wait for |
+| Unknown classes | Withheld above 2% of the labels, however it came to that | One limit for all skipped rows. A rare class that is spelled anew is a small share, and all that matters |
+| NULL labels | Withheld when their share is ten points above both the fitted and the published one | A fixed limit, which withholds every night of a table whose labels arrive late |
+| Declines that add up | Each published version carries the product of the nights' ratios, never below 1, up to three margins | Comparing with the best loss ever, which is of other rows; or keeping the best version to score it each night |
+
+The limits are judgements, and were not tuned. A source that has lost half its rows is not withheld: windows shrink on purpose, a holdout shows any harm, and `source_rows` shows the loss.
+
+We took the sample to be good enough for comparing, also with `holdout_rows = 0`. With a class of under 2% that weighs 70, one night's loss rose by 1.4% on all 10,000 held-out rows and fell by 1.7% on the sample of 4,096. So such a model is now compared on all rows.
+
+## Reading after a withheld job
+
+| Option | Why not |
+|---|---|
+| Scoring that names no version falls back to the published one | `predict` and `m.weights` would disagree within a statement, and a client's versions would go backwards |
+| Refuse only the withheld version itself | The next job's first checkpoint has nearly the same weights |
+| **Refuse until that version or a later one is published** | Chosen |
+
+A job with `publish = false`, or to version 0, is not withheld: its user has asked for just that version.
+
+## Replacing a model
+
+Refusing whenever something would be lost was simplest. But putting a clone in a model's place is the only way to change it without a pause, and revoking its grants first would be that pause. So grants and the schedule pass on, as a table's grants do, unless the owner changes:
+they would then use another user's rights. A tagged version cannot pass on, since its number and its encoding mean nothing in the new model, so it refuses the statement. The tag `published` does not, or no trained model could be replaced. The result says what was dropped. It does so
+in a row of its own and not as a `warning`, which programs read to find fault with a column.
+
 ## The held-out sample
 
 | Question | Choice | Instead of |

@@ -58,8 +58,8 @@ CREATE MODEL repeated_few WITH (label = 'y', hidden = ARRAY[8], holdout = 'n / 3
 TRAIN MODEL repeated_few TO VERSION 20;
 CREATE VIEW held_out AS SELECT * FROM few WHERE n / 34 % 17 < 6;
 SELECT CAST(log_loss AS real) = (SELECT CAST(holdout_loss AS real) FROM repeated_few.versions WHERE version = 20) AS as_the_holdout,
-    abs(log_loss - (SELECT loss FROM TABLE(feature_importance('repeated_few', TABLE(held_out))))) < 1e-12 AS as_the_importance
-FROM TABLE(evaluate('repeated_few', TABLE(held_out)));
+    abs(log_loss - (SELECT loss FROM TABLE(feature_importance('repeated_few', TABLE(held_out), 20)))) < 1e-12 AS as_the_importance
+FROM TABLE(evaluate('repeated_few', TABLE(held_out), 20));
 > as_the_holdout | as_the_importance
 > true | true
 DROP MODEL repeated_few;
@@ -75,7 +75,7 @@ AS SELECT carrier, load, late FROM shipments WHERE n % 3 = 0 UNION ALL SELECT ca
 TRAIN MODEL repeated_share TO VERSION 200;
 -- quiet
 TRAIN MODEL repeated_whole TO VERSION 200;
-SELECT bool_and(abs(probabilities[2] - 0.3) < 0.05) AS every_risk_is_right FROM TABLE(predict('repeated_share', TABLE(SELECT DISTINCT carrier, load FROM shipments)));
+SELECT bool_and(abs(probabilities[2] - 0.3) < 0.05) AS every_risk_is_right FROM TABLE(predict('repeated_share', TABLE(SELECT DISTINCT carrier, load FROM shipments), 200));
 > every_risk_is_right
 > true
 SELECT abs(a.holdout_loss - 0.61) < 0.02 AS sampled, abs(b.holdout_loss - 0.61) < 0.02 AS whole

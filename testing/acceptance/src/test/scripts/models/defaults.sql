@@ -90,7 +90,7 @@ CREATE MODEL timely WITH (label = 'late', holdout = 'month(at) = 6', validate_ev
 -- quiet
 TRAIN MODEL timely FOR 10 ITERATIONS;
 SELECT rows_fitted = (SELECT count(*) FROM flights WHERE month(at) < 6) AS fitted,
-       CAST(holdout_loss AS real) = (SELECT CAST(log_loss AS real) FROM TABLE(evaluate(model => 'timely', input => TABLE(june)))) AS scored
+       CAST(holdout_loss AS real) = (SELECT CAST(log_loss AS real) FROM TABLE(evaluate(model => 'timely', input => TABLE(june), version => 10))) AS scored
 FROM system.models WHERE model = 'timely';
 > fitted | scored
 > true | true

@@ -80,7 +80,7 @@ FROM plane.w new, plane.w FOR VERSION AS OF 160 old, plane.w FOR VERSION AS OF 1
 > moved_at_first | moved_later
 > true | 0.0
 ALTER MODEL plane SET (optimizer = 'adam');
-> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, geometry, precision
+> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision
 DROP MODEL plane;
 
 -- The standard network is a forward pass and MINIMIZE.
@@ -212,14 +212,14 @@ CREATE MODEL trusting WITH (
 AS SELECT * FROM votes WHERE id <= 300;
 -- quiet
 TRAIN MODEL trusting FOR 200 ITERATIONS;
-SELECT transform(probabilities, p -> round(p, 1)) AS probabilities FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one)));
+SELECT transform(probabilities, p -> round(p, 1)) AS probabilities FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one), 200));
 > probabilities
 > [0.5, 0.5, 0.0]
 SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.versions WHERE version = 200;
 > holdout_loss
 > 0.7
 SELECT round(log_loss, 1) AS log_loss, accuracy, recall
-FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount, if(amount < 1000, 2.5, 0) AS trust FROM votes WHERE id <= 300)));
+FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount, if(amount < 1000, 2.5, 0) AS trust FROM votes WHERE id <= 300), 200));
 > log_loss | accuracy | recall
 > 0.7 | 0.5 | 0.5
 ALTER MODEL trusting SET (holdout_rows = 0, validate_every = 1);

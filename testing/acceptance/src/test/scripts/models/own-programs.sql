@@ -56,7 +56,7 @@ CREATE MODEL own_quantile WITH (label = 'a', task = 'regression', quantile = 0.9
 -- quiet
 TRAIN MODEL own_quantile TO VERSION 2;
 SELECT CAST(quantile_loss AS real) = (SELECT CAST(holdout_loss AS real) FROM own_quantile.versions WHERE version = 2) AS alike
-FROM TABLE(evaluate('own_quantile', TABLE(SELECT * FROM points WHERE n > 500)));
+FROM TABLE(evaluate('own_quantile', TABLE(SELECT * FROM points WHERE n > 500), 2));
 > alike
 > true
 DROP MODEL own_quantile;

@@ -30,7 +30,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Mixin
     private GatewayOptions server;
 
-    @Option(names = "--model-version", paramLabel = "N", description = "Default: the latest.")
+    @Option(names = "--model-version", paramLabel = "N", description = "Default: the latest, unless it was withheld.")
     private Long version;
 
     @Option(names = "--tag", paramLabel = "TAG", description = "The version with this tag, such as published.")

@@ -14,6 +14,7 @@ import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.TrainingSchedule;
 import dev.weft.training.model.Models;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.Versions;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -156,7 +157,7 @@ public record NodeMetrics(
                 "models_withheld",
                 "Models whose last result was meant to be published, and is not; system.jobs says why.",
                 Models.all(snapshot).stream()
-                        .filter(model -> Jobs.isWithheld(snapshot, model))
+                        .filter(model -> Tags.of(snapshot, model).withholds())
                         .count());
         LongFunction<JobStatus> statuses = training.statuses();
         active.forEach(job -> readJob(metricsScrape, snapshot, job, statuses.apply(job.id())));

@@ -6,15 +6,22 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
+import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.catalog.SchemaRepair;
+import dev.weft.training.job.records.PublishingMigration;
 import dev.weft.training.job.records.UpgradedJobs;
 import java.time.Duration;
 import java.util.List;
 
 /** The steps that bring stored records to the current format, in their order. {@code UpgradeTest} tries them on each release's files. */
 final class Upgrade {
-    static final Migration MIGRATION =
-            new Migration(List.of(BrokenRestore::discard, SchemaRepair::mendNext, UpgradedJobs::endNext));
+    static final Migration MIGRATION = new Migration(List.of(
+            BrokenRestore::discard,
+            SchemaRepair::mendNext,
+            ProvenanceMigration::recordNext,
+            PublishingMigration::noteNextWithheld,
+            PublishingMigration::forgetNextBestLosses,
+            UpgradedJobs::endNext));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

@@ -1,5 +1,8 @@
 package dev.weft.training.input;
 
+import dev.weft.training.encoding.RowCounts;
+import java.util.Optional;
+
 /**
  * Supplies one job's driver with spools, which hold its batches. They stay readable until they are released or the feed
  * is closed.
@@ -22,6 +25,9 @@ public interface Feed extends AutoCloseable {
 
     /** Counts every spool that this feed has made, also those that it has freed. It does not block. */
     SamplingTally tally();
+
+    /** How well the source's rows fit the encoding, which is known once there has been a spool. It does not block. */
+    Optional<RowCounts> counts();
 
     @Override
     void close();

@@ -5,6 +5,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.function.LongFunction;
 
@@ -21,6 +22,8 @@ public interface Feeds {
      * gateway.
      */
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
+
+    Reading readingOf(FrozenQuery source);
 
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Fitted fit(FrozenQuery source, EncodingOptions options);

@@ -29,6 +29,7 @@ import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
@@ -131,12 +132,14 @@ public final class TrainingService implements AutoCloseable {
             FrozenQuery source = sourceFor(asked, model, pin.snapshot());
             TrainRequest trainRequest = inIterations(asked, model, source);
             Snapshot decidedAt = cluster.catalog()
-                    .update(snapshot ->
-                            alreadyOrdered(snapshot, model, trainRequest).isPresent()
-                                    ? Transaction.on(snapshot).build()
-                                    : rider.apply(pin.guard(Jobs.submit(
-                                                    snapshot, Jobs.draft(snapshot, model, trainRequest, source))))
-                                            .build());
+                    .update(snapshot -> alreadyOrdered(snapshot, model, trainRequest)
+                                    .isPresent()
+                            ? Transaction.on(snapshot).build()
+                            : rider.apply(pin.guard(Provenance.add(
+                                            Jobs.submit(snapshot, Jobs.draft(snapshot, model, trainRequest, source)),
+                                            model,
+                                            List.of(feeds.readingOf(source)))))
+                                    .build());
             return alreadyOrdered(decidedAt, model, trainRequest)
                     .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, trainRequest, source)));
         }

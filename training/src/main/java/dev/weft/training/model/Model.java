@@ -47,6 +47,10 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0);
         }
 
+        public double skippedShare() {
+            return (double) skippedRows / Math.max(1, rows + skippedRows);
+        }
+
         public static Inputs write(
                 Encoding encoding, double scanCoreSeconds, ModelOptions options, Store store, Lease lease) {
             FileRef file = store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))

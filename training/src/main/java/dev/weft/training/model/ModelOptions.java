@@ -74,6 +74,7 @@ public record ModelOptions(
                     "keep_versions",
                     "keep_jobs",
                     "publish_margin",
+                    "max_skipped_share",
                     "geometry",
                     "precision"));
 

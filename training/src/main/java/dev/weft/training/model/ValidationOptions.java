@@ -95,8 +95,8 @@ public record ValidationOptions(
     }
 
     /**
-     * How many held-out rows a job draws. A model that scans for each check still draws some, to compare its last
-     * version with the published one.
+     * How many held-out rows a job draws. A model that scans for each check still draws some, which are kept with its last
+     * version.
      */
     public int rowsToDraw(int batchSize) {
         return scansForEachCheck() ? defaultRows(batchSize) : rows;

@@ -5,6 +5,7 @@ import dev.weft.executor.NodeMemory;
 import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
+import dev.weft.language.Slot;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
@@ -19,8 +20,11 @@ import dev.weft.training.scoring.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -192,6 +196,25 @@ public final class Scorer {
             run(pass, examples, result -> report(result, ofLogits, chunk, predictions));
             first = chunk.to();
         }
+    }
+
+    /** By embedded column, how many rows have keys, of which the version has learned none. Columns without such rows are left out. */
+    public SortedMap<String, Long> rowsOfUnknownKeys(FeatureEncoder encoder, RowPage rowPage) {
+        Map<Integer, Slot> slots = new HashMap<>();
+        forward(CHUNK_ROWS_MIN).lookups().forEach(lookup -> slots.putIfAbsent(lookup.input(), lookup.slot()));
+        SortedMap<String, Long> counts = new TreeMap<>();
+        for (int first = 0; !slots.isEmpty() && first < rowPage.size(); ) {
+            int[] next = IntStream.range(first, Math.min(rowPage.size(), first + chunkRows))
+                    .toArray();
+            int[] rows = Arrays.copyOf(next, encoder.rowsToEncodeAtOnce(rowPage, next));
+            slots.forEach((input, slot) -> counts.merge(
+                    encoding.embedded().get(input).column(),
+                    weights.vectors().rowsOfUnknownKeys(slot, encoder.encodeKeys(input, rowPage, rows, rows.length)),
+                    Long::sum));
+            first += rows.length;
+        }
+        counts.values().removeIf(count -> count == 0);
+        return counts;
     }
 
     private void run(ForwardPass pass, ForwardPass.Examples examples, Consumer<Matrix> result) {

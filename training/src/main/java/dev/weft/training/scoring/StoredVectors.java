@@ -112,6 +112,12 @@ final class StoredVectors {
         }
     }
 
+    /** The places of those among some ascending keys that the version has met. */
+    IntStream storedAmong(Source source, List<StoredShard> shards, long[] keys) {
+        float[][] found = fetch(source, shards, keys);
+        return IntStream.range(0, keys.length).filter(index -> found[index] != NOT_STORED);
+    }
+
     /** Frees what has been idle for long. */
     void evict() {
         rows.cleanUp();

@@ -19,11 +19,14 @@ public interface Validator {
     FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease);
 
     /**
-     * The loss of a version on drawn rows.
+     * The loss of a version on drawn rows, which count by their sample weights and their classes' weights.
      *
      * @param rows from {@link #heldOutRows}, of any job of this model
      */
     float loss(Model model, Version version, FileRef rows);
+
+    /** The loss on drawn rows of the one prediction that suits them best. */
+    float lossOfBestConstant(Model model, FileRef rows);
 
     /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);

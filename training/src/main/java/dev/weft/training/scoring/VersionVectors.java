@@ -11,9 +11,12 @@ import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.version.StoredShard;
 import dev.weft.training.version.VersionManifest;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The keyed tables of one version, for scoring. It is thread-safe. */
 public final class VersionVectors {
@@ -46,6 +49,27 @@ public final class VersionVectors {
                 SparseProducts.addProduct(piece, distinct.positions(), vectors, out);
             }
         }
+    }
+
+    /** How many rows of a sparse input have keys, but none that the version has met. */
+    long rowsOfUnknownKeys(Slot slot, SparseRows input) {
+        KeyedTable table = tableOf(slot);
+        SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
+        long[] keys = distinct.keys();
+        int keysAtOnce = Math.max(1, PIECE_BYTES / (Float.BYTES * table.widthOf(slot) + StoredVectors.ENTRY_BYTES));
+        BitSet met = new BitSet();
+        for (int first = 0; first < keys.length; first += keysAtOnce) {
+            long[] piece = Arrays.copyOfRange(keys, first, Math.min(keys.length, first + keysAtOnce));
+            int offset = first;
+            stored.storedAmong(new StoredVectors.Source(manifest, slot), shards.get(table), piece)
+                    .forEach(index -> met.set(offset + index));
+        }
+        int[] starts = input.starts();
+        return IntStream.range(0, input.rows())
+                .filter(row -> starts[row] < starts[row + 1]
+                        && Arrays.stream(distinct.positions(), starts[row], starts[row + 1])
+                                .noneMatch(met::get))
+                .count();
     }
 
     /** Fetches the vectors that several lookups will need, so that each node that stores some is asked only once. */

@@ -13,6 +13,11 @@ import java.util.Optional;
  */
 public record HoldoutTrend(
         long checkedVersion, float loss, long bestVersion, float bestLoss, int setbacks, boolean stopped) {
+    /** This trend, for a next check that measures otherwise, and so begins a new one. */
+    public HoldoutTrend withoutBestLoss() {
+        return new HoldoutTrend(checkedVersion, loss, bestVersion, Float.MAX_VALUE, setbacks, stopped);
+    }
+
     public static HoldoutTrend after(Optional<HoldoutTrend> before, long version, float loss, ValidationOptions rules) {
         if (before.isEmpty() || loss < before.get().bestLoss - rules.minDelta()) {
             return new HoldoutTrend(version, loss, version, loss, 0, false);

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /**
  * The names that a model's versions have been given. A version with a tag is kept.
  *
- * @param withheld the last result that its job was meant to publish, and did not. Earlier releases did not record it
+ * @param withheld the last result that its job was meant to publish, and did not
  */
 public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
     /** The tag that production reads. It never names a lower version than it did before. */
@@ -45,6 +45,14 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
 
     public Optional<Long> published() {
         return find(PUBLISHED);
+    }
+
+    /**
+     * Whether a result was withheld, and neither it nor a later version has been published. Training goes on from the latest version, so
+     * all since then have come from the withheld one.
+     */
+    public boolean withholds() {
+        return withheld.filter(version -> version > published().orElse(-1L)).isPresent();
     }
 
     /** The tags of one version, in the order of their names. */

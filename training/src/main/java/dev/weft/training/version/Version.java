@@ -6,9 +6,11 @@ import dev.weft.store.StoredFile;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +38,8 @@ public record Version(
         Optional<Double> smoothedLoss,
         Optional<HeldOut> heldOut,
         Optional<Origin> origin,
-        boolean endsJob) {
+        boolean endsJob,
+        Standing standing) {
     /** Stands in for the job of a version that a statement has imported, restored or cloned. */
     public static final long NO_JOB = 0;
 
@@ -52,6 +55,13 @@ public record Version(
 
     /** The version whose content this one has. */
     public record Origin(String model, long version) {}
+
+    public Version {
+        standing = Objects.requireNonNullElse(standing, Standing.NONE);
+        if (number == 0 && job != NO_JOB) {
+            standing = standing.withFlaw(Optional.of(Standing.Flaw.UNTRAINED));
+        }
+    }
 
     public Version(
             long number,
@@ -75,7 +85,8 @@ public record Version(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
-                false);
+                false,
+                Standing.NONE);
     }
 
     /** The record of a version whose parts and manifest are synced, as of now. */
@@ -119,6 +130,11 @@ public record Version(
         return minCopies >= SAFE_COPIES;
     }
 
+    @JsonIgnore
+    public boolean isUntrained() {
+        return standing.flaw().equals(Optional.of(Standing.Flaw.UNTRAINED));
+    }
+
     /** The files that its record keeps alive. */
     List<FileRef> roots() {
         return Stream.concat(Stream.of(manifest), heldOut.map(HeldOut::rows).stream())
@@ -137,6 +153,10 @@ public record Version(
             copy.trend = newTrend;
             copy.heldOut = newHeldOut;
         });
+    }
+
+    public Version judged(UnaryOperator<Standing> change) {
+        return changed(copy -> copy.standing = change.apply(standing));
     }
 
     public Version asOf(Instant commitTime) {
@@ -192,7 +212,8 @@ public record Version(
                 copy.smoothedLoss,
                 copy.heldOut,
                 copy.origin,
-                copy.endsJob);
+                copy.endsJob,
+                copy.standing);
     }
 
     /** The fields in which a copy of this record may differ. It has the same content, so the others are not here. */
@@ -207,5 +228,6 @@ public record Version(
         Optional<HeldOut> heldOut = heldOut();
         Optional<Origin> origin = origin();
         boolean endsJob = endsJob();
+        Standing standing = standing();
     }
 }

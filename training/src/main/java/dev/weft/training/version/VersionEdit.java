@@ -61,15 +61,34 @@ public final class VersionEdit {
         return this;
     }
 
-    /** @throws ModelException if a later version is published */
+    /**
+     * Publishes a version. Only a person asks that for one which is no better than a constant, and so overrules that verdict for good.
+     *
+     * @throws ModelException if the version is untrained, or a later one is published
+     */
     public VersionEdit publish(long version) {
+        Version record = versions.get(version);
+        if (record.isUntrained()) {
+            throw ModelException.invalid("%s, so it cannot be published", Standing.Flaw.UNTRAINED.of(version));
+        }
         long published = tags.published().orElse(version);
         if (version < published) {
             throw ModelException.invalid(
                     "Version %d is published, and that tag only moves forward; to go back, ALTER MODEL %s RESTORE VERSION %d",
                     published, model.name(), version);
         }
+        if (record.standing().flaw().isPresent()) {
+            replace(record.judged(standing -> standing.withFlaw(Optional.empty())));
+        }
         return put(Tags.PUBLISHED, version);
+    }
+
+    /** Publishes the version with which a clone or an import begins, unless it has a flaw. */
+    public VersionEdit publishIfFit(Version version) {
+        if (version.isUntrained()) {
+            return this;
+        }
+        return version.standing().flaw().isPresent() ? withhold(version.number()) : publish(version.number());
     }
 
     /** Notes that a job's result was meant to be published, and is not. */

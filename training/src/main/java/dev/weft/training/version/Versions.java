@@ -7,6 +7,7 @@ import dev.weft.store.Lease;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelException.Reason;
+import dev.weft.training.model.Provenance;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,29 @@ public final class Versions {
                 .orElseThrow(() -> notFound(
                         "Model '%1$s' has no version %2$d; the latest is %3$d, and %1$s.versions lists those that are kept",
                         model.name(), number, latest.number()));
+    }
+
+    /**
+     * The version to score with or to export. Unless one is named that is the latest, as for every read, so it is refused while a result is withheld.
+     *
+     * @param byTag how the request would name the tag {@code published}
+     * @param byNumber how it would name a version, with {@code %d} for the number
+     */
+    public static Version toUse(
+            Snapshot snapshot, Model model, VersionSelector selector, String byTag, String byNumber) {
+        Version version = get(snapshot, model, selector);
+        Tags tags = Tags.of(snapshot, model);
+        if (!selector.equals(VersionSelector.LATEST) || !tags.withholds()) {
+            return version;
+        }
+        long withheld = tags.withheld().orElseThrow();
+        throw ModelException.invalid(
+                "The latest version of model '%s', %d, %s withheld (system.jobs says why); name %s, or %s to use it all the same",
+                model.name(),
+                version.number(),
+                version.number() == withheld ? "was" : "goes on from version %d, which was".formatted(withheld),
+                tags.published().isPresent() ? byTag : byTag + " once a version is published",
+                byNumber.formatted(version.number()));
     }
 
     private static ModelException unknownTag(Model model, String tag) {
@@ -129,9 +153,9 @@ public final class Versions {
                 .forEach(prefix -> transaction.requireUnchangedUnder(prefix).deleteUnder(prefix));
     }
 
-    /** Where a model's versions, recipes and tags are. */
+    /** Where a model's versions, recipes, tags and provenance are. */
     public static List<String> prefixes(Model model) {
-        return List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model));
+        return List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model), Provenance.key(model));
     }
 
     private static String prefix(Model model) {

@@ -142,7 +142,7 @@ final class CourseOfTrainingTest {
         sql.execute("TRAIN MODEL repeating_later TO VERSION 200");
         assertThat(
                         sql.doubleValue(
-                                "SELECT max(abs(probabilities[2] - 0.3)) FROM TABLE(predict('repeating_later', TABLE(shipments)))"))
+                                "SELECT max(abs(probabilities[2] - 0.3)) FROM TABLE(predict('repeating_later', TABLE(shipments), 200))"))
                 .as("the largest error of a risk")
                 .isLessThan(0.15);
         assertThat(sql.doubleValue("SELECT holdout_loss FROM repeating_later.versions WHERE version = 200"))

@@ -160,6 +160,7 @@ final class HoldoutTest {
    CREATE MODEL mixed WITH (label = 'y', task = 'regression', id = 'id', embed = ARRAY['shop', 'parts', 'words'], holdout = 'id > 300', validate_every = 10)
    AS TABLE mixed""");
         Object drawn = row(sql, "TRAIN MODEL mixed TO VERSION 20").get("holdout_loss");
+        sql.execute("ALTER MODEL mixed PUBLISH");
         sql.execute("TRAIN MODEL mixed TO VERSION 25");
         sql.execute("ALTER MODEL mixed RESTORE VERSION 20");
 

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.ObjectArrays;
 import dev.weft.harness.Await;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,7 +195,6 @@ final class RightsTest {
     }
 
     @Test
-    @KnownBug(value = "revoked-owner-reads-keys-after-one-more-run", failsWith = "of_retrainer.inputs")
     void norOnceNoVersionOfTheOldRunIsKept() {
         Sql owner = ownerOfAModelOverHisView("retrainer");
 
@@ -208,6 +206,71 @@ final class RightsTest {
                 "TRAIN MODEL of_retrainer FOR 1 ITERATIONS");
 
         denied(owner, "SELECT * FROM of_retrainer.inputs");
+    }
+
+    @Test
+    void norAfterARenameOrInACloneOrAnImport(@TempDir Path folder) {
+        Sql owner = ownerOfAModelOverHisView("copier");
+        String file = folder.resolve("copier.safetensors").toString();
+        cluster.weft("copier", passwordOf("copier"), "export", "of_copier", file)
+                .orThrow();
+        run(
+                owner,
+                "CREATE OR REPLACE VIEW copier_desk.shown AS " + PATIENTS,
+                "TRAIN MODEL of_copier FOR 1 ITERATIONS",
+                "CREATE MODEL copier_clone CLONE of_copier",
+                model("copier_import", "copier_desk.shown"));
+        cluster.weft("copier", passwordOf("copier"), "import", "copier_import", file)
+                .orThrow();
+        String[] reads = Stream.of("of_copier", "copier_clone", "copier_import")
+                .map("SELECT * FROM %s.inputs"::formatted)
+                .toArray(String[]::new);
+
+        admin.run("ALTER TABLE copier_staff RENAME TO copier_archive");
+        run(owner, reads);
+        admin.run("REVOKE SELECT ON copier_archive FROM copier");
+        denied(owner, reads);
+        admin.run("DROP TABLE copier_archive");
+        run(owner, reads);
+    }
+
+    @Test
+    void norOfAnUntrainedModelOnceAnothersViewHasClosed() {
+        Sql author = user("lender");
+        Sql owner = creator("borrower");
+        run(admin, "GRANT administrators TO lender", "CREATE TABLE lent_rows AS " + PATIENTS);
+        run(author, "CREATE VIEW lent AS SELECT * FROM lent_rows", "GRANT SELECT ON lent TO borrower");
+        run(
+                owner,
+                "CREATE SCHEMA borrower_desk",
+                "CREATE VIEW borrower_desk.shown AS SELECT * FROM weft.main.lent",
+                model("of_borrower", "borrower_desk.shown"),
+                "CREATE OR REPLACE VIEW borrower_desk.shown AS " + PATIENTS);
+        admin.run("ALTER VIEW lent RENAME TO lent_on");
+        owner.run("SELECT * FROM of_borrower.inputs");
+
+        admin.run("REVOKE administrators FROM lender");
+
+        denied(owner, "SELECT * FROM of_borrower.inputs");
+    }
+
+    @Test
+    void aReplacedModelKeepsItsGrantsWhichShowNoCountsOfItsSource() {
+        Sql owner = ownerOfAModelOverHisView("replacer");
+        Sql operator = user("operator");
+        owner.run("GRANT TRAIN ON MODEL of_replacer TO operator");
+        String replace = model("of_replacer", "replacer_desk.shown").replace("CREATE", "CREATE OR REPLACE");
+
+        fails(admin, replace, "would lose the grants to operator");
+        owner.run(replace);
+
+        assertThat(operator.rows("TRAIN MODEL of_replacer FOR 1 ITERATIONS")
+                        .getFirst()
+                        .getLast())
+                .isNull();
+        String counts = "SELECT source_rows FROM system.jobs WHERE model = 'of_replacer' ORDER BY job_id DESC LIMIT 1";
+        assertThat(operator.value(counts)).isNull();
+        assertThat(owner.value(counts)).isEqualTo(40L);
     }
 
     /** Makes a user whose trained model reads an administrator's table through a view of his own. All are named after him. */

@@ -275,6 +275,15 @@ final class Referee implements World.Witness {
                         tag));
         long was = Tags.of(before, model).published().orElse(-1L);
         long is = tags.published().orElse(-1L);
+        world.check(
+                is == was
+                        || Versions.find(after, model, is)
+                                        .orElseThrow()
+                                        .origin()
+                                        .map(Version.Origin::version)
+                                        .orElse(is)
+                                > 0,
+                "Untrained weights were published");
         world.check(is >= was, "Promise 2: the tag published went back from %d to %d", was, is);
         world.check(
                 is == was || (Jobs.activeOn(after, model).isEmpty() && is == Versions.latestNumber(after, model)),
@@ -290,22 +299,15 @@ final class Referee implements World.Witness {
                 !Tags.of(before, model).published().equals(Tags.of(after, model).published());
         boolean eligible = ending.error().isEmpty()
                 && !job.terms().unpublished()
-                && ending.version().filter(last -> last.job() == job.id()).isPresent();
+                && ending.version()
+                        .filter(last -> last.job() == job.id() && last.number() > 0)
+                        .isPresent();
         boolean judged = eligible && model.options().validation().isPresent();
-        boolean worse = false;
-        if (judged && incumbent.isPresent()) {
-            SortedMap<Long, Expected> history = expectedByModel.get(model.id());
-            long tonight = Long.parseLong(Jobs.find(before, job.id())
-                    .orElseThrow()
-                    .recipe()
-                    .orElseThrow()
-                    .source()
-                    .snapshot());
-            worse = LongStream.of(tonight, history.get(incumbent.get().number()).source)
-                    .anyMatch(source -> ToyValidator.loss(ending.version().orElseThrow(), source)
-                            > ToyValidator.loss(incumbent.get(), source)
-                                    * (1 + model.options().publishing().margin()));
-        }
+        boolean worse = judged
+                && isTooBad(
+                        ending.version().orElseThrow(),
+                        incumbent,
+                        Jobs.find(before, job.id()).orElseThrow());
         boolean mustEnd = job.stopping() || job.terms().deadline().isPresent();
         boolean excused =
                 judged ? job.stopping() || !destroyed.isEmpty() : eligible && mustEnd && couldNotBeRead(ending);
@@ -332,6 +334,27 @@ final class Referee implements World.Witness {
                 .isPresent()) {
             world.count("restored best");
         }
+    }
+
+    /** Whether a result is no better than a constant, or worse than the published version, by itself or with the declines before it. */
+    private boolean isTooBad(Version result, Optional<Version> incumbent, Job job) {
+        TrainingRecipe recipe = job.recipe().orElseThrow();
+        long tonight = Long.parseLong(recipe.source().snapshot());
+        float loss = ToyValidator.loss(result, tonight);
+        if (loss >= ToyValidator.LOSS_OF_A_CONSTANT) {
+            return true;
+        }
+        if (incumbent.isEmpty()) {
+            return false;
+        }
+        Version published = incumbent.get();
+        double margin = recipe.model().options().publishing().margin();
+        float rise = loss / ToyValidator.loss(published, tonight);
+        long earlier = expectedByModel.get(recipe.model().id()).get(published.number()).source;
+        return (rise > 1 && (1 + published.standing().decline()) * rise - 1 > 3 * margin)
+                || LongStream.of(tonight, earlier)
+                        .anyMatch(source -> ToyValidator.loss(result, source)
+                                > ToyValidator.loss(published, source) * (1 + margin));
     }
 
     /** Whether a result was probed in vain. If it is called lost, the file that is named must really be gone. */

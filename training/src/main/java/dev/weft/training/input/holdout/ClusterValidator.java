@@ -37,6 +37,7 @@ import dev.weft.training.model.ModelOptions;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.scoring.metrics.BestConstant;
 import dev.weft.training.scoring.metrics.Metrics;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.HolderCalls;
@@ -64,6 +65,7 @@ public final class ClusterValidator implements Validator {
     private static final double FIRST_SCAN_SURPLUS = 2;
 
     private static final int FILES_AT_ONCE = 512;
+    private static final int FILES_READ_AT_ONCE = 8;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
 
     /** Nodes say nothing until a file is done, and a large model's files all take about as long. Until then, that counts as progress. */
@@ -78,6 +80,25 @@ public final class ClusterValidator implements Validator {
 
     /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
     record Total(ExactSum losses, ExactSum weights) {}
+
+    private record WeightedLabels(PredictionTarget target, LabelEncoder labels, SampleWeights sampleWeights) {
+        WeightedLabels(Encoding encoding, List<SourceColumn> columns) {
+            this(
+                    encoding.target().orElseThrow(),
+                    new LabelEncoder(encoding.target().orElseThrow(), columns),
+                    new SampleWeights(encoding, columns));
+        }
+
+        double label(StoredRows rows, int row) {
+            return labels.actual(rows.page(), row);
+        }
+
+        double weight(StoredRows rows, int row) {
+            return (double) rows.copies()[row]
+                    * sampleWeights.of(rows.page(), row)
+                    * Metrics.classWeight(target, label(rows, row));
+        }
+    }
 
     private final ClusterNode node;
     private final Store store;
@@ -149,8 +170,7 @@ public final class ClusterValidator implements Validator {
     @Override
     public float loss(Model model, Version version, FileRef rows) {
         Manifest manifest = store.readManifest(rows);
-        Contents contents = Json.read(manifest.payload(), Contents.class);
-        UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
+        Contents contents = contentsOf(manifest);
         var subject = new Scorers.Subject(model, version);
         Stopwatch took = Stopwatch.createStarted();
         List<Total> totals = scoreAll(manifest.children().stream()
@@ -164,9 +184,36 @@ public final class ClusterValidator implements Validator {
             weights.add(total.weights);
         }
         if (weights.value() == 0) {
-            throw new FeedException("Every held-out row has a sample_weight of 0, so there is no held-out loss");
+            throw new FeedException("Every held-out row has a weight of 0, so there is no held-out loss");
         }
         return (float) (losses.value() / weights.value());
+    }
+
+    @Override
+    public float lossOfBestConstant(Model model, FileRef rows) {
+        Manifest manifest = store.readManifest(rows);
+        List<SourceColumn> columns = contentsOf(manifest).columns;
+        Encoding encoding = model.encoding(store);
+        var best = new BestConstant(
+                encoding.target().orElseThrow(), model.options().quantile());
+        var labels = new WeightedLabels(encoding, columns);
+        for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
+            FanOut.run(files, file -> {
+                StoredRows stored = StoredRows.read(columns, store.readAll(file));
+                synchronized (best) {
+                    for (int row = 0; row < stored.page().size(); row++) {
+                        best.add(labels.label(stored, row), labels.weight(stored, row));
+                    }
+                }
+            });
+        }
+        return (float) best.loss();
+    }
+
+    private static Contents contentsOf(Manifest manifest) {
+        Contents contents = Json.read(manifest.payload(), Contents.class);
+        UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
+        return contents;
     }
 
     /** A file is small beside the work of scoring it, so an even deal matters more than who holds it. */
@@ -219,14 +266,12 @@ public final class ClusterValidator implements Validator {
         Scorer scorer = scorers.of(scoring.subject);
         PredictionTarget target = scorer.target().orElseThrow();
         StoredRows rows = StoredRows.read(scoring.columns, store.readAll(scoring.file));
-        var labels = new LabelEncoder(target, scoring.columns);
-        var sampleWeights = new SampleWeights(scorer.encoding(), scoring.columns);
+        var labels = new WeightedLabels(scorer.encoding(), scoring.columns);
         double quantile = scoring.subject.model().options().quantile();
         Total total = new Total(new ExactSum(), new ExactSum());
         scorer.score(new FeatureEncoder(scorer.encoding(), scoring.columns), rows.page(), (row, prediction) -> {
-            double weight = (double) rows.copies()[row] * sampleWeights.of(rows.page(), row);
-            total.losses.addProduct(
-                    Metrics.lossOf(target, quantile, labels.actual(rows.page(), row), prediction), weight);
+            double weight = labels.weight(rows, row);
+            total.losses.addProduct(Metrics.lossOf(target, quantile, labels.label(rows, row), prediction), weight);
             total.weights.add(weight);
         });
         return total;

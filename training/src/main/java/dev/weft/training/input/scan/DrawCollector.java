@@ -1,6 +1,8 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.training.encoding.RowCounter;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
@@ -10,6 +12,7 @@ import dev.weft.training.input.scan.Shelves.Shelf;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Hashes every row, encodes those whose home is in the window, and reports a {@link DrawResult}. That is the node's part of the
@@ -25,6 +28,7 @@ final class DrawCollector implements ScanCollector {
     private final SpoolPieceWriter hashes;
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong rowsBefore = new AtomicLong();
+    private final AtomicReference<RowCounts> counts = new AtomicReference<>(RowCounts.NONE);
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
@@ -36,18 +40,20 @@ final class DrawCollector implements ScanCollector {
 
     @Override
     public ScanLane open(List<SourceColumn> columns) {
-        return new Lane(new ExampleReader(draw.encoding(), columns));
+        return new Lane(new ExampleReader(draw.encoding(), columns), new RowCounter(draw.encoding(), columns));
     }
 
     /** Does all the work on a row without a lock. */
     private final class Lane implements ScanLane {
         private final ExampleReader reader;
+        private final RowCounter counter;
         private final ByteSink payload = new ByteSink();
         private final RecordCombiner laneRows;
         private final RecordCombiner laneHashes;
 
-        Lane(ExampleReader reader) {
+        Lane(ExampleReader reader, RowCounter counter) {
             this.reader = reader;
+            this.counter = counter;
             // With equal capacities, the records of hashes foretell how many the rows would take.
             int capacity = RecordCombiner.capacityFor(draw.encoding());
             laneRows = new RecordCombiner(drawn, content -> window.slotOf(shuffle, shuffle.homeOf(content)), capacity);
@@ -57,6 +63,9 @@ final class DrawCollector implements ScanCollector {
 
         @Override
         public void add(RowPage page) {
+            if (draw.counting()) {
+                counter.add(page);
+            }
             int[] usable = new int[page.size()];
             int count = 0;
             for (int row = 0; row < page.size(); row++) {
@@ -89,6 +98,7 @@ final class DrawCollector implements ScanCollector {
         public void finish() {
             laneRows.flush();
             laneHashes.flush();
+            counts.accumulateAndGet(counter.counts(), RowCounts::plus);
         }
     }
 
@@ -99,6 +109,7 @@ final class DrawCollector implements ScanCollector {
                 rowsBefore.get(),
                 Arrays.stream(drawn.rowsBySlot()).sum(),
                 drawn.bytesBySlot(),
-                hashes.bytesBySlot()));
+                hashes.bytesBySlot(),
+                counts.get()));
     }
 }

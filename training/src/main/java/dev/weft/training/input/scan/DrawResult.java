@@ -1,5 +1,7 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.training.encoding.RowCounts;
+
 /**
  * What one node found in a {@link SourceScan.Draw}. Every row is counted in its home segment.
  *
@@ -7,5 +9,7 @@ package dev.weft.training.input.scan;
  * @param rowsBefore those of the window's first pass that come before the window
  * @param rowsInside those in the window, which take {@code segmentBytes} in each of its segments
  * @param hashBytes the size of each bucket of hashes
+ * @param counts of all rows, if the draw is counting
  */
-public record DrawResult(long rows, long rowsBefore, long rowsInside, long[] segmentBytes, long[] hashBytes) {}
+public record DrawResult(
+        long rows, long rowsBefore, long rowsInside, long[] segmentBytes, long[] hashBytes, RowCounts counts) {}

@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.Map;
 /** What sampling needs from a gateway's SQL engine. It has no way to write. */
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
+
+    Reading readingOf(FrozenQuery source);
 
     List<SourceColumn> columns(FrozenQuery source);
 

@@ -63,7 +63,8 @@ final class ValidateCollector implements ScanCollector {
     }
 
     private synchronized void add(double label, double[] prediction, double weight) {
-        total.add(label, prediction, weight);
+        total.add(
+                label, prediction, weight * Metrics.classWeight(scorer.target().orElseThrow(), label));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
@@ -22,6 +23,7 @@ final class DrawTotals {
     private long rowsBefore;
     private long rowsInside;
     private Tally repeats = Tally.NONE;
+    private RowCounts counts = RowCounts.NONE;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
@@ -36,6 +38,7 @@ final class DrawTotals {
 
     void add(String node, DrawResult result) {
         rows += result.rows();
+        counts = counts.plus(result.counts());
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
         addUp(segmentBytes, result.segmentBytes());
@@ -54,6 +57,10 @@ final class DrawTotals {
 
     long rows() {
         return rows;
+    }
+
+    RowCounts counts() {
+        return counts;
     }
 
     Tally repeats() {

@@ -2,6 +2,7 @@ package dev.weft.training.input.spool;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.store.Lease;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
@@ -51,6 +52,7 @@ final class SourceSampler {
     private boolean rowsCounted;
     private boolean rowsAllDiffer;
     private long marginFactor = 1;
+    private volatile Optional<RowCounts> counts = Optional.empty();
 
     SourceSampler(
             ClusterNode node, SourceEngine sourceEngine, SourceSizes sizes, FeedSpec spec, SourceScan.Payload payload) {
@@ -66,6 +68,11 @@ final class SourceSampler {
     /** The source's size, as far as it is known. */
     long rows() {
         return rows;
+    }
+
+    /** What the first scan for examples has found. Any thread may ask. */
+    Optional<RowCounts> counts() {
+        return counts;
     }
 
     /**
@@ -100,7 +107,8 @@ final class SourceSampler {
                 payload,
                 new Window(shuffle, SegmentRange.around(shuffle, rows, from, to, margin)),
                 shuffle.singleSegment() || rowsAllDiffer ? 0 : buckets(rows, HASHES_IN_A_BUCKET),
-                Shuffle.rowsMaxAlike(rows, spec.encoding()));
+                Shuffle.rowsMaxAlike(rows, spec.encoding()),
+                counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE);
     }
 
     private static int buckets(long amount, int inEach) {
@@ -114,6 +122,9 @@ final class SourceSampler {
             scan.forEachReport(DrawResult.class, totals::add);
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
+            if (draw.counting()) {
+                counts = Optional.of(totals.counts());
+            }
             if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
                 return Optional.empty();

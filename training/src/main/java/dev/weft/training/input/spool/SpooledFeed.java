@@ -2,6 +2,7 @@ package dev.weft.training.input.spool;
 
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
@@ -89,6 +90,11 @@ final class SpooledFeed implements Feed {
     @Override
     public SamplingTally tally() {
         return tally;
+    }
+
+    @Override
+    public Optional<RowCounts> counts() {
+        return sampler.counts();
     }
 
     @Override

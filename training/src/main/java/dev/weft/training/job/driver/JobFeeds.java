@@ -1,6 +1,7 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.store.Store;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
@@ -9,6 +10,7 @@ import dev.weft.training.version.TrainingRecipe;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
@@ -36,6 +38,10 @@ final class JobFeeds implements AutoCloseable {
             }
             return byStart.computeIfAbsent(recipe.after(), _ -> feeds.open(spec));
         }
+    }
+
+    synchronized Optional<RowCounts> countsOf(TrainingRecipe recipe) {
+        return Optional.ofNullable(byStart.get(recipe.after())).flatMap(Feed::counts);
     }
 
     synchronized SamplingTally tally() {

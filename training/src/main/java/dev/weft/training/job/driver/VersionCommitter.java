@@ -10,6 +10,7 @@ import dev.weft.store.Lease;
 import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.control.DriverCommand.Commit;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Jobs;
@@ -79,7 +80,7 @@ final class VersionCommitter {
     }
 
     /** Commits a version. If this throws, the version may or may not be committed, and the attempt must end. */
-    void commit(Commit commit, Lease lease) {
+    void commit(Commit commit, Optional<RowCounts> counts, Lease lease) {
         if (resumePoint
                 .restoring()
                 .filter(lost -> lost.number() != commit.version())
@@ -122,7 +123,7 @@ final class VersionCommitter {
             cluster.membership().probeMajority(snapshot);
             Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
             if (cluster.catalog()
-                    .commit(transactionFor(snapshot, commit, version, lease))
+                    .commit(transactionFor(snapshot, commit, version, counts, lease))
                     .committed()) {
                 return;
             }
@@ -152,9 +153,10 @@ final class VersionCommitter {
         history = history.append(losses, store, lease, SMALL_FILES);
     }
 
-    private Transaction transactionFor(Snapshot snapshot, Commit commit, Version version, Lease lease) {
+    private Transaction transactionFor(
+            Snapshot snapshot, Commit commit, Version version, Optional<RowCounts> counts, Lease lease) {
         if (resumePoint.restoring().isEmpty()) {
-            return Jobs.commit(snapshot, run, commit.parent(), version, lease);
+            return Jobs.commit(snapshot, run, commit.parent(), version, lease, counts);
         }
         try {
             return Jobs.replaceLost(snapshot, run, version, lease);

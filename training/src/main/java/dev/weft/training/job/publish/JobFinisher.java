@@ -19,6 +19,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.Standing;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -28,10 +29,11 @@ import io.airlift.log.Logger;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Records the end of a job, whose result is published only if it can be read. If the model has a holdout, it first restores the best version after an early stop, and
- * compares the result with the published version. It remembers nothing, so a new leader comes to the same verdict.
+ * compares the result with a constant and with the published version. It remembers nothing, so a new leader comes to the same verdict.
  */
 public record JobFinisher(ClusterNode cluster, Store store, Validator validator) {
     private static final Logger LOG = Logger.get(JobFinisher.class);
@@ -39,6 +41,9 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
 
     private static final String OUT_OF_REACH =
             "The job's last version could not be read when the job ended; ALTER MODEL can PUBLISH it later";
+
+    /** Small declines, each within the margin, may add up to this many margins. */
+    private static final int MARGINS_OF_DECLINE = 3;
 
     public enum Outcome {
         ENDED,
@@ -160,7 +165,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                         result.smoothedLoss(),
                         result.trend(),
                         Optional.of(new Version.HeldOut(tonight, Optional.of(loss))));
-                return new Verdict(Optional.of(result), objectionTo(result, tonight, loss));
+                return judge(result, tonight, loss);
             } catch (FeedException | EncodingException | ModelException e) {
                 // The message can quote the source, which not everyone who sees the job may read.
                 LOG.warn("Job %d cannot score its held-out rows: %s", job.id(), e.getMessage());
@@ -187,33 +192,99 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     .map(version -> version.measured(version.smoothedLoss(), latest.trend(), version.heldOut()));
         }
 
-        private Optional<String> objectionTo(Version result, FileRef tonight, float loss) {
+        private Verdict judge(Version result, FileRef tonight, float loss) {
             if (!Float.isFinite(loss)) {
-                return Optional.of("The held-out loss of version %d is NaN or infinite".formatted(result.number()));
+                return withheld(
+                        flawed(result),
+                        "The held-out loss of version %d is NaN or infinite".formatted(result.number()));
             }
+            float ofConstant = validator.lossOfBestConstant(model, tonight);
+            boolean hasLearned = loss < ofConstant;
+            Verdict compared = compareWithPublished(hasLearned ? result : flawed(result), tonight);
+            return hasLearned || compared.objection().isPresent()
+                    ? compared
+                    : withheld(flawed(result), noBetterThanAConstant(result, loss, ofConstant));
+        }
+
+        private static Version flawed(Version version) {
+            return version.judged(standing -> standing.withFlaw(Optional.of(Standing.Flaw.NO_BETTER_THAN_A_CONSTANT)));
+        }
+
+        private static Verdict withheld(Version result, String reason) {
+            return new Verdict(Optional.of(result), Optional.of(reason));
+        }
+
+        private static String noBetterThanAConstant(Version result, float loss, float ofConstant) {
+            return ofConstant == 0
+                    ? "Tonight's held-out rows all have the same label, so no version can do better on them than a constant; look at the labels, or hold out more rows"
+                    : String.format(
+                            Locale.ROOT,
+                            "On tonight's held-out rows, version %d has a loss of %.4g, which is no better than the %.4g of a constant; train for longer, or look at the features and the learning_rate",
+                            result.number(),
+                            loss,
+                            ofConstant);
+        }
+
+        private Verdict compareWithPublished(Version result, FileRef tonight) {
             Optional<Version> incumbent =
                     Versions.published(snapshot, model).filter(version -> version.number() < result.number());
             if (incumbent.isEmpty() || job.terms().unpublished()) {
-                return Optional.empty();
+                return new Verdict(Optional.of(result), Optional.empty());
             }
             Version published = incumbent.get();
             if (DamageProbe.whatIsLost(published, store).isPresent()) {
-                return Optional.of("The published version, %d, is lost, so there is nothing to compare with"
-                        .formatted(published.number()));
+                return withheld(
+                        result,
+                        "The published version, %d, is lost, so there is nothing to compare with"
+                                .formatted(published.number()));
             }
-            // Compare on the published version's own held-out rows too. Tonight's may be as corrupt as those that the
-            // result was trained on, and would then make it look better.
-            return compare(result, loss, published, loss(published, tonight), "tonight's held-out rows")
-                    .or(() -> {
-                        FileRef earlier = validator.heldOutRows(
-                                Versions.recipeOf(snapshot, model, published), published.heldOut(), lease);
-                        return compare(
-                                result,
-                                loss(result, earlier),
-                                published,
-                                loss(published, earlier),
-                                "the held-out rows kept with the published version");
-                    });
+            Function<Version, Float> onTonights = version ->
+                    scansAllRows() ? validator.lossOfAllHeldOutRows(recipe, version) : loss(version, tonight);
+            float loss = onTonights.apply(result);
+            float publishedLoss = onTonights.apply(published);
+            float decline = published.standing().declineAfter(publishedLoss, loss);
+            return compare(result, loss, published, publishedLoss, "tonight's held-out rows")
+                    .or(() -> compareOnEarlierRows(result, published))
+                    .or(() -> loss > publishedLoss ? objectionToDecline(result, decline) : Optional.empty())
+                    .map(reason -> withheld(result.judged(standing -> standing.withDecline(0)), reason))
+                    .orElseGet(() -> new Verdict(
+                            Optional.of(result.judged(standing -> standing.withDecline(decline))), Optional.empty()));
+        }
+
+        /** Tonight's rows may be as corrupt as those that the result was trained on, and would then make it look better. */
+        private Optional<String> compareOnEarlierRows(Version result, Version published) {
+            TrainingRecipe earlier = Versions.recipeOf(snapshot, model, published);
+            Function<Version, Float> onEarlier;
+            if (scansAllRows()
+                    && earlier.source().snapshot().equals(recipe.source().snapshot())) {
+                onEarlier = version -> validator.lossOfAllHeldOutRows(earlier, version);
+            } else {
+                FileRef rows = validator.heldOutRows(earlier, published.heldOut(), lease);
+                onEarlier = version -> loss(version, rows);
+            }
+            return compare(
+                    result,
+                    onEarlier.apply(result),
+                    published,
+                    onEarlier.apply(published),
+                    "the held-out rows kept with the published version");
+        }
+
+        private boolean scansAllRows() {
+            return model.options().validation().orElseThrow().scansForEachCheck();
+        }
+
+        private Optional<String> objectionToDecline(Version result, float decline) {
+            double margin = model.options().publishing().margin();
+            return decline <= MARGINS_OF_DECLINE * margin
+                    ? Optional.empty()
+                    : Optional.of(String.format(
+                            Locale.ROOT,
+                            "With version %d the held-out loss has risen by %.1f%% over several jobs, which is more than %d times publish_margin = %s; RESTORE a better version, or PUBLISH this one to accept that",
+                            result.number(),
+                            100 * decline,
+                            MARGINS_OF_DECLINE,
+                            margin));
         }
 
         private Optional<String> compare(
@@ -233,8 +304,10 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     margin));
         }
 
+        /** A stored loss may be one that left out the classes' weights, so a model that has those is always scored. */
         private float loss(Version version, FileRef rows) {
             return version.heldOut()
+                    .filter(_ -> model.options().classWeights().isEmpty())
                     .filter(known -> known.rows().equals(rows))
                     .flatMap(Version.HeldOut::loss)
                     .orElseGet(() -> validator.loss(model, version, rows));

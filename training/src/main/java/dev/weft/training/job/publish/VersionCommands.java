@@ -1,6 +1,7 @@
 package dev.weft.training.job.publish;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -10,14 +11,18 @@ import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.source.Reading;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** What a user can do with a model's versions, on any gateway. None of it copies a block. */
@@ -28,6 +33,11 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Model model = wanted.get(pin.snapshot());
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             Version original = Versions.get(pin.snapshot(), model, selector);
+            original.standing().flaw().ifPresent(flaw -> {
+                throw ModelException.invalid(
+                        "%s, and a restore would publish it; CLONE that version to train on from it",
+                        flaw.of(original.number()));
+            });
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
             try (OpenLease open = store.openLease("RESTORE VERSION of model " + model.name())) {
                 Version restored = new SharedContent(store)
@@ -52,20 +62,24 @@ public record VersionCommands(ClusterNode cluster, Store store) {
      *
      * @param model the original, as it was when the clone's record was made from it
      * @param rider adds to the transaction that creates the model, or replaces it with one that does nothing
+     * @return the snapshot to which the change was made
      */
-    public void clone(Model model, VersionSelector selector, Model clone, UnaryOperator<Transaction.Builder> rider) {
+    public Snapshot clone(
+            Model model, VersionSelector selector, Model clone, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             if (!ModelRef.to(model).get(pin.snapshot()).equals(model)) {
                 throw new ModelException(
                         ModelException.Reason.BUSY,
                         "Model '%s' was changed just now; try again".formatted(model.name()));
             }
+            Set<Reading> inherited = Provenance.of(pin.snapshot(), model).readings();
+            UnaryOperator<Transaction.Builder> complete =
+                    change -> rider.apply(pin.guard(Provenance.add(change, clone, inherited)));
             if (selector.equals(VersionSelector.LATEST)
                     && Versions.latest(pin.snapshot(), model).isEmpty()) {
-                cluster.catalog()
-                        .update(snapshot -> rider.apply(pin.guard(ModelChanges.create(snapshot, clone)))
+                return cluster.catalog()
+                        .update(snapshot -> complete.apply(ModelChanges.create(snapshot, clone))
                                 .build());
-                return;
             }
             Version original = Versions.get(pin.snapshot(), model, selector);
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
@@ -83,10 +97,13 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                     .map(version -> version.clonedFrom(model.name(), version.trend()));
             best.ifPresent(new SharedContent(store)::requireTwoCopies);
             Version first = original.clonedFrom(model.name(), trend).endingJob();
-            cluster.catalog().update(snapshot -> {
+            Tags tags = Tags.of(pin.snapshot(), model);
+            boolean withheld =
+                    tags.withholds() && original.number() > tags.published().orElse(-1L);
+            return cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
-                return rider.apply(pin.guard(
-                                ModelChanges.createClone(snapshot, clone, recipe, best, first.asOf(Instant.now()))))
+                return complete.apply(ModelChanges.createClone(
+                                snapshot, clone, recipe, best, first.asOf(Instant.now()), withheld))
                         .build();
             });
         }

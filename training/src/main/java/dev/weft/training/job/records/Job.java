@@ -72,6 +72,11 @@ public record Job(
         return version.number() > terms.startVersion;
     }
 
+    /** Whether its result counts as withheld unless it is published. Whoever asks for version 0 wants the initial weights. */
+    boolean isMeantToPublish() {
+        return !terms.unpublished && !terms.target.equals(OptionalLong.of(0));
+    }
+
     /** How many iterations the job has run when it reaches the version. Making version 0 does not count as one. */
     public long iterationsUpTo(long version) {
         return Math.max(0, version - Math.max(0, terms.startVersion));

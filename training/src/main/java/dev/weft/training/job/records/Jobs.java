@@ -13,7 +13,6 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelException.Reason;
 import dev.weft.training.model.Models;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
@@ -43,20 +42,6 @@ public final class Jobs {
 
     public static Optional<Job> find(Snapshot snapshot, long id) {
         return snapshot.get(key(id), Job.class);
-    }
-
-    /** Whether a job has made a result that was meant to be published, and neither it nor a later version is. */
-    public static boolean isWithheld(Snapshot snapshot, Model model) {
-        Tags tags = Tags.of(snapshot, model);
-        long published = tags.published().orElse(-1L);
-        if (tags.withheld().isPresent()) {
-            return tags.withheld().get() > published;
-        }
-        // Of an earlier release's result, only its job can tell.
-        return Versions.lasting(snapshot, model).stream()
-                .filter(version -> version.endsJob() && version.number() > published)
-                .flatMap(version -> find(snapshot, version.job()).stream())
-                .anyMatch(job -> !job.terms().unpublished());
     }
 
     public static Optional<Job> activeOn(Snapshot snapshot, Model model) {
@@ -173,7 +158,8 @@ public final class Jobs {
             throw new FencedException("Version %d does not follow version %d".formatted(version.number(), latest));
         }
         Transaction.Builder transaction = guarded(snapshot, run, version, lease);
-        counts.filter(_ -> job.counts().isEmpty()).ifPresent(found -> put(transaction, job.counted(found)));
+        counts.filter(_ -> job.counts().isEmpty() && version.number() > 0)
+                .ifPresent(found -> put(transaction, job.counted(found)));
         return new VersionEdit(transaction, recipe.model())
                 .append(recipe, version)
                 .apply()
@@ -221,8 +207,13 @@ public final class Jobs {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         VersionEdit edit = new VersionEdit(transaction.requireUnchanged(key(job.id())), recipe.model());
         Optional<Version> latest = Versions.latest(snapshot, recipe.model());
-        Optional<Version> result =
-                verdict.result().or(() -> latest).filter(job::hasMade).map(Version::endingJob);
+        Optional<Version> result = verdict.result()
+                .or(() -> latest)
+                .filter(job::hasMade)
+                .map(version -> version.endingJob()
+                        .judged(standing -> job.counts()
+                                .map(counts -> standing.withUnlabelledShare(counts.shareOf(counts.unlabelled())))
+                                .orElse(standing)));
         result.ifPresent(version -> {
             long parent = latest.orElseThrow().number();
             if (version.number() > parent) {
@@ -231,10 +222,11 @@ public final class Jobs {
                 edit.replace(version);
             }
         });
-        Optional<String> objection = objectionTo(job, error, result).or(verdict::objection);
+        Optional<String> objection = Objections.to(job, error, result, Versions.published(snapshot, recipe.model()))
+                .or(verdict::objection);
         if (objection.isEmpty()) {
             edit.publish(result.orElseThrow().number());
-        } else if (!job.terms().unpublished()) {
+        } else if (job.isMeantToPublish()) {
             result.ifPresent(version -> edit.withhold(version.number()));
         }
         put(
@@ -249,17 +241,6 @@ public final class Jobs {
                 .limit(Math.max(0, ended.size() + 1 - ENDED_JOBS_KEPT))
                 .forEach(old -> transaction.delete(key(old.id())));
         return transaction.build();
-    }
-
-    private static Optional<String> objectionTo(Job job, Optional<String> error, Optional<Version> result) {
-        if (error.isPresent()) {
-            return Optional.of("The job failed");
-        }
-        if (result.isEmpty()) {
-            return Optional.of("The job made no version");
-        }
-        return Optional.of("The job was started with publish = false")
-                .filter(_ -> job.terms().unpublished());
     }
 
     static long nextId(Snapshot snapshot) {

@@ -19,10 +19,11 @@ import java.util.function.UnaryOperator;
 public final class ModelChanges {
     private ModelChanges() {}
 
-    /** Creates a model. It replaces any model of the same name, and drops that model's versions. */
+    /** Creates a model. It replaces any model of the same name, drops that model's versions, and keeps its schedule. */
     public static Transaction.Builder create(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = Models.find(snapshot, model.name())
-                .map(replaced -> drop(snapshot, replaced))
+                .map(replaced ->
+                        withoutVersions(snapshot, replaced).requireUnchanged(TrainingSchedule.key(replaced.name())))
                 .orElseGet(() -> Transaction.on(snapshot).requireAbsent(Models.key(model.name())));
         return Models.put(transaction, model);
     }
@@ -49,7 +50,7 @@ public final class ModelChanges {
                 Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);
         new VersionEdit(transaction, recipe.model())
                 .append(recipe, version.endingJob())
-                .publish(version.number())
+                .publishIfFit(version)
                 .apply();
         return Models.put(transaction, recipe.model());
     }
@@ -79,17 +80,22 @@ public final class ModelChanges {
     }
 
     /**
-     * Creates a model whose latest version, which is published, has the files of another model's.
+     * Creates a model whose latest version has the files of another model's.
      *
      * @param best an earlier version of the same course, to which early stopping may go back
+     * @param withheld whether the version is withheld in the other model, and so in this one too
      */
     public static Transaction.Builder createClone(
-            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Optional<Version> best, Version version) {
+            Snapshot snapshot,
+            Model clone,
+            TrainingRecipe ofTheContent,
+            Optional<Version> best,
+            Version version,
+            boolean withheld) {
         var edit = new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone);
         best.ifPresent(earlier -> edit.append(ofTheContent.following(earlier.number() - 1), earlier));
-        return edit.append(ofTheContent.following(version.number() - 1), version)
-                .publish(version.number())
-                .apply();
+        edit.append(ofTheContent.following(version.number() - 1), version);
+        return (withheld ? edit.withhold(version.number()) : edit.publishIfFit(version)).apply();
     }
 
     /** Changes a model's tags, which is allowed while it trains. */
@@ -106,9 +112,14 @@ public final class ModelChanges {
         }
     }
 
-    public static Transaction.Builder drop(Snapshot snapshot, Model model) {
+    private static Transaction.Builder withoutVersions(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = Jobs.requireIdle(Transaction.on(snapshot), model);
         Versions.deleteAll(transaction, model);
+        return transaction;
+    }
+
+    public static Transaction.Builder drop(Snapshot snapshot, Model model) {
+        Transaction.Builder transaction = withoutVersions(snapshot, model);
         TrainingSchedule.drop(transaction, model);
         return transaction.delete(Models.key(model.name()));
     }

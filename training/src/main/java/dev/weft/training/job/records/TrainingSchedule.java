@@ -40,6 +40,10 @@ public record TrainingSchedule(
         return snapshot.scan(PREFIX, TrainingSchedule.class);
     }
 
+    public static boolean exists(Snapshot snapshot, Model model) {
+        return snapshot.get(key(model.name())).isPresent();
+    }
+
     /** Sets a model's schedule, in place of any that it has. */
     public static Transaction set(Snapshot snapshot, Model model, CronTimetable timetable, TrainRequest order) {
         if (order.extent() instanceof TrainRequest.ToVersion) {

@@ -26,6 +26,10 @@ public final class ClassifierMetrics implements Metrics {
 
     private static final int NO_GUESS = -1;
 
+    /** How much more each class counts in the AUC. With two classes that changes nothing. */
+    @JsonProperty
+    private List<Double> classWeights;
+
     /** For each class, the weight of the rows that have it. */
     @JsonProperty
     private ExactSum[] actualWeights;
@@ -61,7 +65,9 @@ public final class ClassifierMetrics implements Metrics {
     @JsonCreator
     private ClassifierMetrics() {}
 
-    ClassifierMetrics(int classes) {
+    ClassifierMetrics(List<Double> weights) {
+        int classes = weights.size();
+        classWeights = classes == 2 ? List.of(1.0, 1.0) : weights;
         actualWeights = zeros(classes);
         predictedWeights = zeros(classes);
         correctWeights = zeros(classes);
@@ -101,7 +107,8 @@ public final class ClassifierMetrics implements Metrics {
         }
         int firstRanked = actualWeights.length - rankings.size();
         for (int ranked = firstRanked; ranked < actualWeights.length; ranked++) {
-            rankings.get(ranked - firstRanked).add(probabilities[ranked], ranked == truth);
+            rankings.get(ranked - firstRanked)
+                    .add(probabilities[ranked], ranked == truth, weight * classWeights.get(truth));
         }
     }
 

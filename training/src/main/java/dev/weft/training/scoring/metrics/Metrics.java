@@ -13,7 +13,7 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
     /** @param quantile as for {@link #lossOf} */
     static Metrics empty(PredictionTarget target, double quantile) {
         return switch (target) {
-            case PredictionTarget.Classes classes -> new ClassifierMetrics(classes.width());
+            case PredictionTarget.Classes classes -> new ClassifierMetrics(classes.weights());
             case PredictionTarget.Quantity _ -> new RegressionMetrics(quantile);
         };
     }
@@ -32,9 +32,16 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
         };
     }
 
+    /** How much more a row counts in the held-out loss for its class, as it does in training. */
+    static double classWeight(PredictionTarget target, double label) {
+        return target instanceof PredictionTarget.Classes classes
+                ? classes.weights().get((int) label)
+                : 1;
+    }
+
     /**
      * @param label as a {@link LabelEncoder} gives it
-     * @param weight how much the row counts in every mean and share, except for the AUC
+     * @param weight how much the row counts in every mean and share
      */
     void add(double label, double[] prediction, double weight);
 

@@ -2,6 +2,9 @@ package dev.weft.training.scoring.metrics;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,40 +12,37 @@ import java.util.OptionalDouble;
 import java.util.TreeMap;
 
 /**
- * How many positive and negative examples got each probability, for the area under the ROC curve. It is exact until
+ * What weight of positive and negative examples got each probability, for the area under the ROC curve. It is exact until
  * there are too many different probabilities, and then drops their last bits. How many it has dropped in the end depends
  * only on the whole set, not on the order.
  */
 final class Ranking {
     private static final long HALF_BITS = Double.doubleToLongBits(0.5);
-    private static final int ENTRY_BYTES = 3 * Long.BYTES;
 
-    private record Counts(long negatives, long positives) {
-        Counts plus(Counts other) {
-            return new Counts(negatives + other.negatives, positives + other.positives);
-        }
-    }
-
-    private static final Counts NEGATIVE = new Counts(1, 0);
-    private static final Counts POSITIVE = new Counts(0, 1);
+    private record Weights(Weight negatives, Weight positives) {}
 
     private final int binsMax;
-    private Map<Long, Counts> bins = new HashMap<>();
+    private Map<Long, Weights> bins = new HashMap<>();
     private int droppedBits;
 
     Ranking(int binsMax) {
         this.binsMax = binsMax;
     }
 
-    void add(double probability, boolean positive) {
-        add(rank(probability), positive ? POSITIVE : NEGATIVE);
+    void add(double probability, boolean positive, double weight) {
+        Weights bin = binOf(rank(probability));
+        (positive ? bin.positives() : bin.negatives()).add(weight);
+        keepToBinsMax();
     }
 
     void add(Ranking other) {
         while (droppedBits < other.droppedBits) {
             dropBit();
         }
-        other.bins.forEach((bin, counts) -> add(bin << other.droppedBits, counts));
+        other.bins.forEach((bin, weights) -> {
+            add(bin << other.droppedBits, weights);
+            keepToBinsMax();
+        });
     }
 
     /**
@@ -51,12 +51,14 @@ final class Ranking {
      */
     OptionalDouble area() {
         double pairsInOrder = 0;
-        long negatives = 0;
-        long positives = 0;
-        for (Counts counts : new TreeMap<>(bins).values()) {
-            pairsInOrder += counts.positives() * (negatives + counts.negatives() / 2.0);
-            negatives += counts.negatives();
-            positives += counts.positives();
+        double negatives = 0;
+        double positives = 0;
+        for (Weights bin : new TreeMap<>(bins).values()) {
+            double negative = bin.negatives().value();
+            double positive = bin.positives().value();
+            pairsInOrder += positive * (negatives + negative / 2);
+            negatives += negative;
+            positives += positive;
         }
         return negatives == 0 || positives == 0
                 ? OptionalDouble.empty()
@@ -73,28 +75,40 @@ final class Ranking {
                 : 2 * HALF_BITS - Double.doubleToLongBits(Math.max(0, 1 - probability));
     }
 
-    private void add(long rank, Counts counts) {
-        bins.merge(rank >> droppedBits, counts, Counts::plus);
+    private Weights binOf(long rank) {
+        return bins.computeIfAbsent(rank >> droppedBits, _ -> new Weights(new Weight(), new Weight()));
+    }
+
+    private void add(long rank, Weights weights) {
+        Weights bin = binOf(rank);
+        bin.negatives().add(weights.negatives());
+        bin.positives().add(weights.positives());
+    }
+
+    private void keepToBinsMax() {
         while (bins.size() > binsMax) {
             dropBit();
         }
     }
 
     private void dropBit() {
-        Map<Long, Counts> coarser = new HashMap<>();
-        bins.forEach((bin, counts) -> coarser.merge(bin >> 1, counts, Counts::plus));
-        bins = coarser;
-        droppedBits++;
+        Map<Long, Weights> finer = bins;
+        int droppedBefore = droppedBits++;
+        bins = new HashMap<>();
+        finer.forEach((bin, weights) -> add(bin << droppedBefore, weights));
     }
 
     @JsonValue
     byte[] toBytes() {
-        ByteBuffer bytes = ByteBuffer.allocate(2 * Integer.BYTES + bins.size() * ENTRY_BYTES)
-                .putInt(binsMax)
-                .putInt(droppedBits);
-        bins.forEach(
-                (bin, counts) -> bytes.putLong(bin).putLong(counts.negatives()).putLong(counts.positives()));
-        return bytes.array();
+        var bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(Ints.toByteArray(binsMax));
+        bytes.writeBytes(Ints.toByteArray(droppedBits));
+        bins.forEach((bin, weights) -> {
+            bytes.writeBytes(Longs.toByteArray(bin));
+            weights.negatives().writeTo(bytes);
+            weights.positives().writeTo(bytes);
+        });
+        return bytes.toByteArray();
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -103,7 +117,7 @@ final class Ranking {
         Ranking ranking = new Ranking(bytes.getInt());
         ranking.droppedBits = bytes.getInt();
         while (bytes.hasRemaining()) {
-            ranking.bins.put(bytes.getLong(), new Counts(bytes.getLong(), bytes.getLong()));
+            ranking.bins.put(bytes.getLong(), new Weights(Weight.readFrom(bytes), Weight.readFrom(bytes)));
         }
         return ranking;
     }

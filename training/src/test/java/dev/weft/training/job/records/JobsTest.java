@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
@@ -12,11 +13,13 @@ import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -230,7 +234,7 @@ final class JobsTest {
     @Test
     void aRestoreAndAJobFromTheSameVersionExcludeEachOther() {
         RunId run = startJob();
-        commit(run, -1, 0);
+        commit(run, -1, 10);
         apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
         Transaction job = submission();
         apply(restoration());
@@ -268,7 +272,7 @@ final class JobsTest {
         commit(byHand, 0, 10);
         apply(Jobs.end(now(), byHand, Optional.empty(), Instant.EPOCH));
         forgetJobs();
-        assertThat(Jobs.isWithheld(now(), MODEL)).as("with publish = false").isFalse();
+        assertThat(Tags.of(now(), MODEL).withholds()).as("with publish = false").isFalse();
 
         apply(submission(false));
         RunId bad = openAttempt(Jobs.activeOn(now(), MODEL).orElseThrow().id());
@@ -276,10 +280,108 @@ final class JobsTest {
         var worse = new Verdict(Optional.empty(), Optional.of("It is worse"));
         apply(Jobs.end(Transaction.on(now()), bad, Optional.empty(), worse, Instant.EPOCH));
         forgetJobs();
-        assertThat(Jobs.isWithheld(now(), MODEL)).isTrue();
+        assertThat(Tags.of(now(), MODEL).withholds()).isTrue();
 
         apply(restoration());
-        assertThat(Jobs.isWithheld(now(), MODEL)).isFalse();
+        assertThat(Tags.of(now(), MODEL).withholds()).isFalse();
+    }
+
+    @Test
+    void initialWeightsAreNotPublishedByAJobOrByHand() {
+        RunId run = startJobToPublish();
+        commit(run, -1, 0);
+        apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
+
+        assertThat(reasonOf(run)).contains("initial weights");
+        assertThat(Tags.of(now(), MODEL).published()).isEmpty();
+        assertThatThrownBy(() -> ModelChanges.retag(now(), MODEL, edit -> edit.publish(0)))
+                .hasMessageContaining("cannot be published");
+    }
+
+    @Test
+    void theCountsOfTheSourceOutlastAnAttempt() {
+        RunId first = startJobToPublish();
+        var counts = new RowCounts(100, 0, 3, new TreeMap<>(Map.of("carrier", 7L)));
+        apply(Jobs.commit(now(), first, -1, version(10), LEASE, Optional.of(counts)));
+
+        RunId second = openAttempt(first.job());
+        apply(Jobs.end(now(), second, Optional.empty(), Instant.EPOCH));
+
+        assertThat(Jobs.find(now(), first.job()).flatMap(Job::counts)).contains(counts);
+        assertThat(reasonOf(second)).contains("skipped 3.0% of the labelled rows");
+    }
+
+    @Test
+    void nullLabelsWithholdANightOnlyIfTheyAreFarMoreThanUsual() {
+        assertThat(nightWithNullLabels(10, 8)).isEmpty();
+        assertThat(nightWithNullLabels(20, 17)).isEmpty();
+        assertThat(nightWithNullLabels(30, 60)).contains("60.0% of the rows for a NULL label, where 17.0% is usual");
+
+        apply(ModelChanges.retag(now(), MODEL, edit -> edit.publish(30)));
+        assertThat(nightWithNullLabels(40, 65)).isEmpty();
+    }
+
+    @Test
+    void theMigrationFindsAWithheldResultByItsJob() {
+        nightWithNullLabels(10, 0);
+        RunId bad = startJobToPublish();
+        var result = new Version(20, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(120));
+        apply(Jobs.commit(now(), bad, 10, result, LEASE));
+        apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
+        var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty());
+        apply(Transaction.on(now())
+                .put(now().scan("tags/").getFirst().key(), ofFormat1)
+                .build());
+
+        new Migration(List.of(PublishingMigration::noteNextWithheld)).bringUpToDate(catalog);
+
+        assertThat(Tags.of(now(), MODEL).withheld()).contains(20L);
+    }
+
+    @Test
+    void afterTheMigrationAWeightedLossIsNotComparedWithAnUnweightedOne() {
+        Map<String, Object> options =
+                Map.of("label", "y", "holdout", 0.1, "patience", 2L, "class_weights", Map.of(true, 70L));
+        Model weighted = MODEL.withDefinition(ModelDefinition.of(options, QUERY, Optional.empty()));
+        var unweighted = new HoldoutTrend(200, 0.07f, 100, 0.06f, 1, false);
+        Transaction.Builder stored = ModelChanges.create(now(), weighted);
+        Versions.put(
+                stored, weighted, version(200).measured(Optional.empty(), Optional.of(unweighted), Optional.empty()));
+        apply(stored.build());
+
+        new Migration(List.of(PublishingMigration::forgetNextBestLosses)).bringUpToDate(catalog);
+
+        Version migrated = Versions.latest(now(), weighted).orElseThrow();
+        assertThat(migrated.heldOutLoss()).contains(0.07f);
+        assertThat(HoldoutTrend.after(
+                        migrated.trend(),
+                        300,
+                        0.6f,
+                        weighted.options().validation().orElseThrow()))
+                .isEqualTo(new HoldoutTrend(300, 0.6f, 300, 0.6f, 0, false));
+    }
+
+    /** Returns why a night on a hundred rows is withheld, or an empty text. */
+    private String nightWithNullLabels(long version, long unlabelled) {
+        RunId run = startJobToPublish();
+        var counts = new RowCounts(100, unlabelled, 0, new TreeMap<>());
+        apply(Jobs.commit(
+                now(), run, Versions.latestNumber(now(), MODEL), version(version), LEASE, Optional.of(counts)));
+        apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
+        return reasonOf(run);
+    }
+
+    private String reasonOf(RunId run) {
+        return Jobs.find(now(), run.job())
+                .flatMap(Job::ending)
+                .orElseThrow()
+                .unpublishedBecause()
+                .orElse("");
+    }
+
+    private RunId startJobToPublish() {
+        apply(submission(false));
+        return openAttempt(Jobs.activeOn(now(), MODEL).orElseThrow().id());
     }
 
     private void forgetJobs() {

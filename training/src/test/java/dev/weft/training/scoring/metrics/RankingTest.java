@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class RankingTest {
-    private record Example(float probability, boolean positive) {}
+    private record Example(float probability, boolean positive, double weight) {}
 
     private final Random random = new Random(3);
     private final List<Example> examples = new ArrayList<>();
@@ -19,7 +19,8 @@ final class RankingTest {
         for (int count = 0; count < 6000; count++) {
             boolean positive = random.nextInt(4) == 0;
             double logit = 4 * random.nextGaussian() + (positive ? 12 : 6);
-            examples.add(new Example((float) (1 / (1 + Math.exp(-logit))), positive));
+            examples.add(new Example(
+                    (float) (1 / (1 + Math.exp(-logit))), positive, random.nextBoolean() ? 1 : Math.exp(logit / 4)));
         }
     }
 
@@ -40,8 +41,8 @@ final class RankingTest {
     void tellsApartProbabilitiesThatAFloatWouldNot() {
         for (double lower : new double[] {1 - 2e-12, 1e-80, 0.3}) {
             Ranking ranking = new Ranking(16);
-            ranking.add(lower, false);
-            ranking.add(Math.nextUp(lower), true);
+            ranking.add(lower, false, 1);
+            ranking.add(Math.nextUp(lower), true, 0.5);
             assertThat(Ranking.fromBytes(ranking.toBytes()).area()).hasValue(1);
         }
     }
@@ -52,7 +53,9 @@ final class RankingTest {
             Ranking ranking = new Ranking(bins);
             for (int index = part; index < examples.size(); index += parts) {
                 ranking.add(
-                        examples.get(index).probability(), examples.get(index).positive());
+                        examples.get(index).probability(),
+                        examples.get(index).positive(),
+                        examples.get(index).weight());
             }
             total.add(Ranking.fromBytes(ranking.toBytes()));
         }
@@ -62,12 +65,15 @@ final class RankingTest {
     private double areaByPairs() {
         List<Example> negatives =
                 examples.stream().filter(example -> !example.positive()).toList();
-        return examples.stream()
-                .filter(Example::positive)
-                .flatMapToDouble(positive -> negatives.stream()
-                        .mapToDouble(
-                                negative -> (Float.compare(positive.probability(), negative.probability()) + 1) / 2.0))
-                .average()
-                .orElseThrow();
+        double inOrder = 0;
+        double all = 0;
+        for (Example positive : examples.stream().filter(Example::positive).toList()) {
+            for (Example negative : negatives) {
+                double weight = positive.weight() * negative.weight();
+                inOrder += weight * (Float.compare(positive.probability(), negative.probability()) + 1) / 2;
+                all += weight;
+            }
+        }
+        return inOrder / all;
     }
 }

@@ -10,6 +10,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import java.io.IOException;
@@ -32,6 +33,8 @@ final class ModelExport {
     static final int FORMAT = 2;
 
     static final String VERSION_KEY = "weft.version";
+    static final String FLAW_KEY = "weft.flaw";
+    static final String PROVENANCE_KEY = "weft.provenance";
     static final String ENCODING_KEY = "weft.encoding";
 
     private final Store store;
@@ -48,9 +51,11 @@ final class ModelExport {
         this.parameters = Parameter.allOf(model, version.number());
     }
 
-    Body safetensors(Optional<Encoding> encoding) {
+    Body safetensors(Optional<Encoding> encoding, Provenance provenance) {
         Map<String, String> metadata = metadata();
+        version.standing().flaw().ifPresent(flaw -> metadata.put(FLAW_KEY, flaw.name()));
         encoding.ifPresent(known -> metadata.put(ENCODING_KEY, Json.write(known.withoutStoredRows())));
+        encoding.ifPresent(_ -> metadata.put(PROVENANCE_KEY, Json.write(provenance)));
         List<Safetensors.Tensor> tensors = new ArrayList<>();
         List<Body> pieces = new ArrayList<>();
         long offset = 0;

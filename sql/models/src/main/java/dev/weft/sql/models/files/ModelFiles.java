@@ -18,6 +18,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
@@ -107,12 +108,14 @@ public final class ModelFiles implements Extension, WebService {
         Model model = modelOf(request, permissions);
         Securable object = new Securable.Model(model.name());
         Permissions.require(permissions.may(Privilege.SELECT, object), "select from " + object);
-        Version version = Versions.get(
+        Version version = Versions.toUse(
                 permissions.snapshot(),
                 model,
                 VersionSelector.of(
                         Optional.ofNullable(request.parameters().get("version")).map(ModelFiles::versionNumber),
-                        Optional.ofNullable(request.parameters().get("tag"))));
+                        Optional.ofNullable(request.parameters().get("tag"))),
+                "--tag published (in SQL, tag => 'published')",
+                "--model-version %d");
         Optional<Encoding> encoding =
                 permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
         Permissions.require(
@@ -121,7 +124,7 @@ public final class ModelFiles implements Extension, WebService {
         ModelExport export = new ModelExport(store, model, version);
         return onnx
                 ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
-                : export.safetensors(encoding);
+                : export.safetensors(encoding, Provenance.of(permissions.snapshot(), model));
     }
 
     private static long versionNumber(String text) {

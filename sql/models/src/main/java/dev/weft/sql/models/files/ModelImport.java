@@ -3,6 +3,7 @@ package dev.weft.sql.models.files;
 import static dev.weft.training.model.ModelException.invalid;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.weft.cluster.ClusterNode;
@@ -10,6 +11,7 @@ import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Operator;
 import dev.weft.language.Step;
+import dev.weft.sql.tables.access.Readings;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
@@ -21,14 +23,19 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.Standing;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,17 +54,19 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         Safetensors head = Safetensors.read(file, memory::addOnHeap);
         requireFitForVersion0(before, head);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
+        List<Reading> readings = new ArrayList<>(readingsIn(head));
+        readings.add(Readings.of(source));
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
             Model model = encodingIn(head)
                     .map(encoding -> withEncoding(before, encoding, lease))
                     .orElse(before);
-            Version version = write(model, head, file, lease);
+            Version version = write(model, head, file, lease).judged(standing -> standing.withFlaw(flawIn(head)));
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
                 var change = ModelChanges.startFrom(
                         snapshot, before, new TrainingRecipe(-1, model, source), version.asOf(Instant.now()));
-                return CatalogQuota.checked(lease.guardAndEnd(pin.guard(change)))
+                return CatalogQuota.checked(lease.guardAndEnd(pin.guard(Provenance.add(change, model, readings))))
                         .build();
             });
             return version;
@@ -82,6 +91,13 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         }
     }
 
+    /** An export tells if its version was unfit to be published, which it then is here too. */
+    private static Optional<Standing.Flaw> flawIn(Safetensors head) {
+        return Arrays.stream(Standing.Flaw.values())
+                .filter(flaw -> flaw.name().equals(head.metadata().get(ModelExport.FLAW_KEY)))
+                .findFirst();
+    }
+
     private static Set<String> exportedNames(Model model, long version) {
         return Parameter.allOf(model, version).stream()
                 .filter(parameter -> !parameter.optimizers())
@@ -96,6 +112,22 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
                     case Operator.Lookup lookup -> Parameter.isOptimizers(model, lookup.slot());
                     default -> false;
                 });
+    }
+
+    /** What fed the model that the file was exported from. */
+    private static Set<Reading> readingsIn(Safetensors head) throws IOException {
+        String json = head.metadata().get(ModelExport.PROVENANCE_KEY);
+        if (json == null) {
+            return Set.of();
+        }
+        try (JsonParser tokens = Json.MAPPER.createParser(json)) {
+            Safetensors.requireFewTokens(tokens, ENCODING_TOKENS_MAX);
+            return Optional.ofNullable(Json.MAPPER.readValue(json, Provenance.class))
+                    .map(Provenance::readings)
+                    .orElse(Set.of());
+        } catch (JsonProcessingException _) {
+            throw invalid("The file's %s is damaged", ModelExport.PROVENANCE_KEY);
+        }
     }
 
     private static Optional<Encoding> encodingIn(Safetensors head) throws IOException {

@@ -11,6 +11,7 @@ import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.tables.access.Readings;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
@@ -20,6 +21,7 @@ import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import io.airlift.log.Logger;
 import io.trino.spi.ErrorCode;
@@ -102,6 +104,11 @@ final class SourceDatabase implements SourceEngine {
 
     Optional<ScanStep> runningStep(String id) {
         return Optional.ofNullable(running.get(id));
+    }
+
+    @Override
+    public Reading readingOf(FrozenQuery source) {
+        return Readings.of(source);
     }
 
     @Override

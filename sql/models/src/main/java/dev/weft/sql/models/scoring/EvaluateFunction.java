@@ -6,6 +6,8 @@ import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowCounter;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
@@ -34,6 +36,9 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             return new Handle(subject, input, labelType, Step.FINAL);
         }
     }
+
+    /** What the first of two steps hands to the second. */
+    record Partial(Metrics metrics, RowCounts counts) {}
 
     EvaluateFunction(Scorers scorers, EngineServices engine) {
         super(
@@ -66,6 +71,8 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         private final Subject subject;
         private final Handle handle;
         private Metrics metrics;
+        private RowCounter counter;
+        private RowCounts counts = RowCounts.NONE;
 
         Processor(Subject subject, Handle handle) {
             super(scorers, subject, derivation(subject, handle.input(), handle.step()));
@@ -76,7 +83,12 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         @Override
         Optional<Page> add(Page page) {
             if (handle.step() == Step.FINAL) {
-                partialResults(page).forEach(bytes -> metrics().add(Json.read(bytes, Metrics.class)));
+                partialResults(page)
+                        .map(bytes -> Json.read(bytes, Partial.class))
+                        .forEach(part -> {
+                            metrics().add(part.metrics());
+                            counts = counts.plus(part.counts());
+                        });
             } else {
                 score(page);
             }
@@ -95,14 +107,21 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
                     features,
                     rows,
                     (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
+            if (counter == null) {
+                counter = new RowCounter(
+                        scorer.encoding(), handle.input().derived().columns());
+            }
+            counter.add(rows);
+            counts = counts.plus(new RowCounts(0, 0, 0, scorer.rowsOfUnknownKeys(features, rows)));
         }
 
         @Override
         Optional<Page> finish() {
+            RowCounts all = counter == null ? counts : counts.plus(counter.counts());
             return Optional.of(
                     handle.step() == Step.PARTIAL
-                            ? partialResult(Json.toBytes(metrics()))
-                            : new MetricsRow(subject, target(), handle.labelType()).page(metrics()));
+                            ? partialResult(Json.toBytes(new Partial(metrics(), all)))
+                            : new MetricsRow(subject, target(), handle.labelType()).page(metrics(), all));
         }
 
         private Metrics metrics() {

@@ -4,8 +4,10 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.sql.models.input.cells.ScalarForm;
+import dev.weft.sql.models.tables.SourceCounts;
 import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.scoring.Scorers.Subject;
 import dev.weft.training.scoring.metrics.ClassifierMetrics;
 import dev.weft.training.scoring.metrics.Metrics;
@@ -25,20 +27,20 @@ record MetricsRow(Subject subject, PredictionTarget target, Type labelType) {
     private record Cell(String name, Type type, Object value) {}
 
     Descriptor descriptor() {
-        List<Cell> cells = cells(Metrics.empty(target, subject.model().options().quantile()));
+        List<Cell> cells = cells(Metrics.empty(target, subject.model().options().quantile()), RowCounts.NONE);
         return Descriptor.descriptor(
                 cells.stream().map(Cell::name).toList(),
                 cells.stream().map(Cell::type).toList());
     }
 
-    Page page(Metrics metrics) {
-        List<Cell> cells = cells(metrics);
+    Page page(Metrics metrics, RowCounts counts) {
+        List<Cell> cells = cells(metrics, counts);
         return ResultRows.toPage(
                 cells.stream().map(Cell::type).toList(),
                 List.of(cells.stream().map(Cell::value).toList()));
     }
 
-    private List<Cell> cells(Metrics metrics) {
+    private List<Cell> cells(Metrics metrics, RowCounts counts) {
         List<Cell> cells = new ArrayList<>(List.of(
                 new Cell("model_version", BIGINT, subject.version().number()),
                 new Cell("row_count", BIGINT, metrics.rows()),
@@ -74,6 +76,8 @@ record MetricsRow(Subject subject, PredictionTarget target, Type labelType) {
             cells.add(measure("quantile_loss", regression.quantileLoss()));
             cells.add(measure("coverage", regression.coverage()));
         }
+        cells.add(new Cell(
+                SourceCounts.UNKNOWN_SHARES.getName(), SourceCounts.UNKNOWN_SHARES.getType(), counts.unknownShares()));
         return cells;
     }
 

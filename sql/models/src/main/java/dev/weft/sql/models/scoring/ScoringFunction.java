@@ -163,6 +163,6 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
         var version =
                 VersionSelector.of(Arguments.value(arguments, VERSION, Long.class), Arguments.text(arguments, TAG));
-        return new Subject(model, Versions.get(snapshot, model, version));
+        return new Subject(model, Versions.toUse(snapshot, model, version, "tag => 'published'", "version => %d"));
     }
 }

@@ -23,6 +23,7 @@ import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.ContentAge;
+import dev.weft.sql.tables.access.Readings;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
@@ -39,6 +40,7 @@ import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import io.trino.spi.Location;
@@ -51,6 +53,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
 final class DefiningStatements {
@@ -100,11 +103,11 @@ final class DefiningStatements {
                 .transforming(create.transform().map(Excerpt::text));
         // Fitting reads the whole source, so first refuse what would be refused afterwards.
         Snapshot before = context.scope().snapshot();
-        if (!isWanted(create.model(), create.ifExists(), before)) {
+        if (!isWanted(create.model(), create.ifExists(), context, before)) {
             return List.of();
         }
-        Feeds.Fitted fitted = feeds.fit(
-                freeze(definition, before, create.query()), definition.options().encoding());
+        FrozenQuery frozen = freeze(definition, before, create.query());
+        Feeds.Fitted fitted = feeds.fit(frozen, definition.options().encoding());
         Encoding encoding = (create.options().containsKey("task")
                         ? fitted.encoding()
                         : NumericLabels.checked(fitted.encoding()))
@@ -120,14 +123,25 @@ final class DefiningStatements {
                     withAffordableChecks(definition.fittedTo(encoding), create, encoding),
                     inputs);
             limits.plan(source.user(), () -> check(model, create.program()));
-            catalog.update(snapshot -> isWanted(create.model(), create.ifExists(), snapshot)
+            Snapshot decidedAt = catalog.update(snapshot -> isWanted(
+                            create.model(), create.ifExists(), context, snapshot)
                     ? open.lease()
-                            .guardAndEnd(owned(ModelChanges.create(snapshot, model), model, before, before.revision()))
+                            .guardAndEnd(owned(
+                                    Provenance.add(
+                                            ModelChanges.create(snapshot, model), model, List.of(Readings.of(frozen))),
+                                    model,
+                                    before,
+                                    before.revision()))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
+            return Stream.concat(
+                            InputColumnRow.rows(encoding).stream(),
+                            noteOfReplacing(create.model(), create.ifExists(), decidedAt)
+                                    .map(InputColumnRow::replaced)
+                                    .stream())
+                    .toList();
         }
-        return InputColumnRow.rows(encoding);
     }
 
     /** The held-out loss is in the label's own units, and is kept as a float. Beyond that range every check would give 0 or infinity. */
@@ -159,7 +173,7 @@ final class DefiningStatements {
 
     List<List<Object>> clone(ModelStatement.CloneModel clone, Context context) {
         Snapshot before = context.scope().snapshot();
-        if (!isWanted(clone.model(), clone.ifExists(), before)) {
+        if (!isWanted(clone.model(), clone.ifExists(), context, before)) {
             return List.of();
         }
         if (clone.model().equals(clone.original())) {
@@ -172,15 +186,17 @@ final class DefiningStatements {
         Model model =
                 new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, original.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
-        versions.clone(
+        Snapshot decidedAt = versions.clone(
                 original,
                 clone.version(),
                 model,
-                change -> isWanted(clone.model(), clone.ifExists(), change.snapshot())
+                change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
                         ? owned(change, model, before, ContentAge.ofInputs(before, original))
                                 .requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
-        return List.of();
+        return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
+                .map(List::<Object>of)
+                .toList();
     }
 
     List<List<Object>> alterVersions(ModelStatement.AlterVersions alter, Context context) {
@@ -200,7 +216,13 @@ final class DefiningStatements {
         return change;
     }
 
-    private static boolean isWanted(String name, IfExists ifExists, Snapshot snapshot) {
+    private static Optional<String> noteOfReplacing(String name, IfExists ifExists, Snapshot before) {
+        return Replacement.of(name, before)
+                .filter(_ -> ifExists == IfExists.REPLACE)
+                .flatMap(Replacement::note);
+    }
+
+    private static boolean isWanted(String name, IfExists ifExists, Context context, Snapshot snapshot) {
         if (Tables.BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
             throw new ModelException(
                     ModelException.Reason.ALREADY_EXISTS,
@@ -212,6 +234,7 @@ final class DefiningStatements {
         }
         if (existing.isPresent() && ifExists == IfExists.REPLACE) {
             Jobs.requireIdle(Transaction.on(snapshot), existing.get());
+            new Replacement(snapshot, existing.get()).check(context.session().getUser());
         }
         return existing.isEmpty() || ifExists == IfExists.REPLACE;
     }

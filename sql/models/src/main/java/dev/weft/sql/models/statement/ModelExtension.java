@@ -64,7 +64,7 @@ public final class ModelExtension implements Extension {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
         this.defining = new DefiningStatements(cluster, store, feeds, access, limits);
-        this.trainingStatements = new TrainingStatements(trainingService, limits);
+        this.trainingStatements = new TrainingStatements(trainingService, limits, guard);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);
         this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, trainingService, access));
@@ -83,6 +83,8 @@ public final class ModelExtension implements Extension {
             default -> Command.Weight.BRIEF;
         };
         boolean isUpdate = statement instanceof ModelStatement.CreateModel
+                || (statement instanceof ModelStatement.CloneModel
+                        && !command.columns().isEmpty())
                 || statement instanceof ModelStatement.Train
                 || statement instanceof ModelStatement.StopTraining;
         boolean onlyReads = switch (statement) {
@@ -105,7 +107,9 @@ public final class ModelExtension implements Extension {
             case ModelStatement.CreateModel create ->
                 new ModelCommand(InputColumnRow.COLUMNS, context -> defining.create(create, context));
             case ModelStatement.CloneModel clone ->
-                new ModelCommand(List.of(), context -> defining.clone(clone, context));
+                new ModelCommand(
+                        clone.ifExists() == ModelStatement.IfExists.REPLACE ? Replacement.NOTE : List.of(),
+                        context -> defining.clone(clone, context));
             case ModelStatement.AlterVersions alter ->
                 new ModelCommand(List.of(), context -> defining.alterVersions(alter, context));
             case ModelStatement.AlterModel alter ->

@@ -25,6 +25,10 @@ record ModelGuard(Access access) {
         return ModelRef.to(Models.get(context.scope().snapshot(), model));
     }
 
+    boolean seesSourceOf(String model, StatementScope scope) {
+        return !access.enforced() || access.permissions(scope).seesSourceOf(Models.get(scope.snapshot(), model));
+    }
+
     boolean seesTablesOf(Model model, StatementScope scope) {
         return !access.enforced() || access.permissions(scope).seesTablesOf(model);
     }

@@ -7,6 +7,7 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.models.tables.SourceCounts;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.records.Job;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
 
 /** {@code TRAIN MODEL} and {@code STOP TRAINING}. */
 final class TrainingStatements {
-    static final List<ColumnMetadata> RESULT = List.of(
+    static final List<ColumnMetadata> RESULT = SourceCounts.after(List.of(
             new ColumnMetadata("model", VARCHAR),
             new ColumnMetadata("version", BIGINT),
             new ColumnMetadata("iterations", BIGINT),
@@ -41,25 +42,29 @@ final class TrainingStatements {
             new ColumnMetadata("published", BOOLEAN),
             new ColumnMetadata("not_published_because", VARCHAR),
             new ColumnMetadata("stopped_early", BOOLEAN),
-            new ColumnMetadata("restored_from", BIGINT));
+            new ColumnMetadata("restored_from", BIGINT)));
 
     static final List<String> OPTIONS = List.of("commit_every", "nodes", "publish", "wait");
     private static final int NODES_MAX = 10_000;
 
     private final TrainingService trainingService;
     private final PlanningLimits limits;
+    private final ModelGuard guard;
 
-    TrainingStatements(TrainingService trainingService, PlanningLimits limits) {
+    TrainingStatements(TrainingService trainingService, PlanningLimits limits, ModelGuard guard) {
+        this.guard = guard;
         this.limits = limits;
         this.trainingService = trainingService;
     }
 
     List<List<Object>> train(ModelStatement.Train train, Context context) throws InterruptedException {
         boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
+        boolean seesSource = guard.seesSourceOf(train.model(), context.scope());
         return List.of(
                 switch (submit(ModelGuard.checked(train.model(), context), orderOf(train, context))) {
                     case TrainingService.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
-                    case TrainingService.Accepted(var job) -> wait ? outcomeOf(awaitSuccess(job)) : underWay(job);
+                    case TrainingService.Accepted(var job) ->
+                        wait ? outcomeOf(awaitSuccess(job), seesSource) : underWay(job);
                 });
     }
 
@@ -83,9 +88,10 @@ final class TrainingStatements {
     /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */
     List<List<Object>> stop(ModelStatement.StopTraining stop, Context context) throws InterruptedException {
         Model model = Models.get(context.scope().snapshot(), stop.model());
+        boolean seesSource = guard.seesSourceOf(stop.model(), context.scope());
         Optional<Job> job = trainingService.stop(ModelRef.to(model));
         if (job.isPresent()) {
-            return List.of(outcomeOf(awaitSuccess(job.get())));
+            return List.of(outcomeOf(awaitSuccess(job.get()), seesSource));
         }
         return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
     }
@@ -117,7 +123,7 @@ final class TrainingStatements {
         return job;
     }
 
-    private static List<Object> outcomeOf(Job job) {
+    private static List<Object> outcomeOf(Job job, boolean seesSource) {
         Job.Ending ending = job.ending().orElseThrow();
         long iterations = job.iterations();
         double seconds = Math.max(
@@ -125,21 +131,27 @@ final class TrainingStatements {
                         Duration.between(job.terms().startedAt(), ending.at()).toMillis())
                 / 1e3;
         double rate = iterations * job.terms().batchSize() / seconds;
-        return row(job.terms().model(), ending.version(), iterations, seconds, rate, Optional.of(job));
+        return row(job.terms().model(), ending.version(), iterations, seconds, rate, Optional.of(job), seesSource);
     }
 
     private static List<Object> underWay(Job job) {
-        return row(job.terms().model(), Optional.empty(), null, null, null, Optional.of(job));
+        return row(job.terms().model(), Optional.empty(), null, null, null, Optional.of(job), false);
     }
 
     private static List<Object> nothingDone(String model, Optional<Version> latest) {
-        return row(model, latest, 0L, 0.0, null, Optional.empty());
+        return row(model, latest, 0L, 0.0, null, Optional.empty(), false);
     }
 
     private static List<Object> row(
-            String model, Optional<Version> version, Long iterations, Double seconds, Double rate, Optional<Job> job) {
+            String model,
+            Optional<Version> version,
+            Long iterations,
+            Double seconds,
+            Double rate,
+            Optional<Job> job,
+            boolean seesSource) {
         Optional<Job.Ending> ending = job.flatMap(Job::ending);
-        return Arrays.asList(
+        List<Object> row = Arrays.asList(
                 model,
                 version.map(Version::number).orElse(null),
                 iterations,
@@ -157,5 +169,6 @@ final class TrainingStatements {
                         .filter(origin -> origin.model().equals(model))
                         .map(Version.Origin::version)
                         .orElse(null));
+        return SourceCounts.after(row, job, _ -> seesSource);
     }
 }

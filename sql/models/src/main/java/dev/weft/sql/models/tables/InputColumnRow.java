@@ -23,6 +23,11 @@ public final class InputColumnRow {
 
     private InputColumnRow() {}
 
+    /** The last row of the answer to {@code CREATE OR REPLACE MODEL}. It is about no column, and so is no column's warning. */
+    public static List<Object> replaced(String note) {
+        return Arrays.asList(null, null, "replaced", note, null, null, null, null);
+    }
+
     public static List<List<Object>> rows(Encoding encoding) {
         return encoding.reports().stream()
                 .map(report -> Arrays.<Object>asList(

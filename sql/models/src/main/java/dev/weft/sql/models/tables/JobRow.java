@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
 
 /** A row of {@code system.jobs}. What is not known, or does not apply, is NULL. */
 final class JobRow {
-    static final List<ColumnMetadata> COLUMNS = List.of(
+    private static final List<ColumnMetadata> OWN = List.of(
             new ColumnMetadata("job_id", BIGINT),
             new ColumnMetadata("model", VARCHAR),
             new ColumnMetadata("state", VARCHAR),
@@ -51,6 +51,8 @@ final class JobRow {
             new ColumnMetadata("not_published_because", VARCHAR),
             new ColumnMetadata("stopped_early", BOOLEAN),
             new ColumnMetadata("restored_from", BIGINT));
+
+    static final List<ColumnMetadata> COLUMNS = SourceCounts.after(OWN);
 
     /** The columns whose text can quote the source's rows and query. */
     private static final Set<String> REASONS = Set.of("stalled_because", "error");
@@ -145,6 +147,6 @@ final class JobRow {
     }
 
     private List<Object> toList() {
-        return COLUMNS.stream().map(column -> values.get(column.getName())).toList();
+        return OWN.stream().map(column -> values.get(column.getName())).toList();
     }
 }

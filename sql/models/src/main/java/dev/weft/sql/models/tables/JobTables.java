@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -127,9 +128,14 @@ public final class JobTables implements SystemTables {
         Snapshot snapshot = permissions.snapshot();
         return Jobs.all(snapshot).stream()
                 .filter(permissions::sees)
-                .map(job -> JobRow.censored(
-                        job.isActive() ? JobRow.active(job, snapshot, statuses.apply(job.id())) : JobRow.ended(job),
-                        () -> permissions.seesSourceOf(job)))
+                .map(job -> SourceCounts.after(
+                        JobRow.censored(
+                                job.isActive()
+                                        ? JobRow.active(job, snapshot, statuses.apply(job.id()))
+                                        : JobRow.ended(job),
+                                () -> permissions.seesSourceOf(job)),
+                        Optional.of(job),
+                        permissions::seesSourceOf))
                 .toList();
     }
 

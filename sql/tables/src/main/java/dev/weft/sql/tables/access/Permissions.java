@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.access;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.CpuBudget;
@@ -15,21 +17,27 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.Versions;
 import io.trino.spi.ErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.security.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,6 +59,8 @@ public final class Permissions {
     private static final Duration CPU_FOR_A_SOURCE = Duration.ofMillis(100);
 
     private final Map<String, CpuBudget> budgetByAuthor = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> sourcesOfJobsSeen = new ConcurrentHashMap<>();
+    private final Supplier<Readings> readings = Suppliers.memoize(() -> new Readings(snapshot()));
     private final String user;
     private final Snapshot snapshot;
     private final Snapshot current;
@@ -155,7 +165,10 @@ public final class Permissions {
     }
 
     public boolean seesSourceOf(Job job) {
-        return administrator || modelOf(job).filter(this::seesSourceOf).isPresent();
+        return administrator
+                || modelOf(job)
+                        .filter(model -> sourcesOfJobsSeen.computeIfAbsent(model.id(), _ -> seesSourceOf(model)))
+                        .isPresent();
     }
 
     /**
@@ -174,10 +187,12 @@ public final class Permissions {
         }
         Rights rights = Rights.of(snapshot, Models.key(model.name()));
         SourceQuery source = model.definition().trainingSource();
+        Set<Reading> unchecked = new HashSet<>(Provenance.of(snapshot, model).readings());
         try {
             InternalQueries.Description read = describe(source, Instant.now(), FrozenTables.NONE);
+            unchecked.remove(Readings.of(read.frozen()));
             if (!rights.isOwnedBy(user)) {
-                return isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model));
+                return isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model)) && mayReadAll(unchecked, source);
             }
         } catch (TrinoException e) {
             if (!rights.isOwnedBy(user) || !SOURCE_HAS_CHANGED.contains(e.getErrorCode())) {
@@ -185,7 +200,56 @@ public final class Permissions {
             }
         }
         // An owner can change what the query means, so what it meant when the model was trained counts too.
-        return Versions.recipes(snapshot, model).stream().allMatch(recipe -> mayReadAgain(recipe.source()));
+        return Versions.recipes(snapshot, model).stream().allMatch(recipe -> mayReadAgain(recipe.source()))
+                && mayReadAll(unchecked, source);
+    }
+
+    /**
+     * Whether the user may still read all that is left of what once fed a model: each table and view itself, or through one of the
+     * views that were read with it. A view of their own does not count, since they can point that anywhere.
+     */
+    private boolean mayReadAll(Set<Reading> past, SourceQuery source) {
+        Map<String, Set<String>> reachedByView = new HashMap<>();
+        for (Reading reading : past) {
+            Set<String> keys = readings.get().keysOf(reading);
+            Set<String> closed = new HashSet<>(Sets.filter(keys, key -> !maySelect(key)));
+            for (String key : keys) {
+                if (!closed.isEmpty()) {
+                    closed.removeAll(reachedByView.computeIfAbsent(key, _ -> reachedThrough(key, source)));
+                }
+            }
+            if (!closed.isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The keys of all that the user can read through another user's view, which are none for anything else. */
+    private Set<String> reachedThrough(String key, SourceQuery source) {
+        SchemaTableName name = Tables.nameOf(key);
+        Optional<String> definer =
+                Tables.view(snapshot, name).flatMap(view -> view.decoded().getOwner());
+        if (definer.isEmpty() || areOf(definer.get())) {
+            return Set.of();
+        }
+        String sql = "SELECT * FROM weft.%s.%s".formatted(quoted(name.getSchemaName()), quoted(name.getTableName()));
+        try {
+            return describe(source.withSql(sql).runAs(definer.get()), Instant.now(), FrozenTables.NONE)
+                    .frozen()
+                    .records()
+                    .keySet();
+        } catch (TrinoException _) {
+            return Set.of();
+        }
+    }
+
+    private static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private boolean maySelect(String relationKey) {
+        return may(Privilege.SELECT, new Securable.Table(Tables.nameOf(relationKey)));
     }
 
     /** Whether the user may also read all that lies under the source's views. A forecast of its size rests on that. */
@@ -222,7 +286,7 @@ public final class Permissions {
     private Set<String> closedAmong(FrozenTables tables) {
         return tables.records().keySet().stream()
                 .filter(key -> Tables.isRelationKey(key) && snapshot.get(key).isPresent())
-                .filter(key -> !may(Privilege.SELECT, new Securable.Table(Tables.nameOf(key))))
+                .filter(key -> !maySelect(key))
                 .collect(Collectors.toSet());
     }
 

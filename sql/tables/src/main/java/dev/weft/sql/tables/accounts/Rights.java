@@ -109,11 +109,16 @@ public record Rights(
         }
     }
 
-    /** Does as {@link #claim} does, except that the grants on a replaced object end with it. */
+    /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
     public static void claimAfresh(
             Transaction.Builder change, String object, String maker, Snapshot seen, long contentSince) {
         checkNotTakenMeanwhile(change, object, maker, seen);
-        change.put(key(object), fresh(maker, seen).withContentSince(contentSince));
+        change.requireUnchanged(key(object))
+                .put(
+                        key(object),
+                        fresh(maker, seen)
+                                .withGrants(of(change.snapshot(), object).grants)
+                                .withContentSince(contentSince));
     }
 
     /**

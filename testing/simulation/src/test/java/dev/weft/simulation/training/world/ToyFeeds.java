@@ -12,6 +12,7 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Feeds;
@@ -20,6 +21,7 @@ import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -53,6 +55,11 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
+    public Reading readingOf(FrozenQuery source) {
+        return Reading.NOTHING;
+    }
+
+    @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         Entry table = snapshot.get(TABLE).orElseThrow();
         return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0);
@@ -71,6 +78,11 @@ public final class ToyFeeds implements Feeds {
     @Override
     public Feed open(FeedSpec spec) {
         return new Feed() {
+            @Override
+            public Optional<RowCounts> counts() {
+                return Optional.empty();
+            }
+
             private final Map<Spool, OpenLease> leases = new HashMap<>();
             private boolean closed;
 

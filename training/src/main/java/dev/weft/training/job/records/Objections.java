@@ -1,0 +1,60 @@
+package dev.weft.training.job.records;
+
+import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.Standing;
+import dev.weft.training.version.Version;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The reasons not to publish a job's result that need no held-out rows. Anyone who sees the job may read them. */
+final class Objections {
+    /** A class that the model lacks is never a matter of course, and may be all that is left of a rare one. */
+    private static final double UNKNOWN_LABELS_MAX = 0.02;
+
+    /** Labels that arrive late are common, and their share varies from night to night. */
+    private static final double RISE_OF_UNLABELLED_MAX = 0.1;
+
+    private Objections() {}
+
+    static Optional<String> to(Job job, Optional<String> error, Optional<Version> result, Optional<Version> published) {
+        if (error.isPresent()) {
+            return Optional.of("The job failed");
+        }
+        if (result.isEmpty()) {
+            return Optional.of("The job made no version");
+        }
+        if (result.get().isUntrained()) {
+            return Optional.of(Standing.Flaw.UNTRAINED.of(result.get().number()));
+        }
+        if (job.terms().unpublished()) {
+            return Optional.of("The job was started with publish = false");
+        }
+        Model model = job.recipe().orElseThrow().model();
+        return job.counts().flatMap(counts -> toSkippedRows(counts, model, published));
+    }
+
+    private static Optional<String> toSkippedRows(RowCounts counts, Model model, Optional<Version> published) {
+        Optional<Double> limit = model.options().publishing().skippedShareMax();
+        double unknown = (double) counts.unknownLabels() / Math.max(1, counts.rows() - counts.unlabelled());
+        if (unknown > limit.orElse(UNKNOWN_LABELS_MAX)) {
+            return Optional.of(String.format(
+                    Locale.ROOT,
+                    "The job skipped %.1f%% of the labelled rows, whose class the model lacks; mend their labels, or create the model again to learn the new classes, or raise max_skipped_share",
+                    100 * unknown));
+        }
+        double unlabelled = counts.shareOf(counts.unlabelled());
+        double usual = Math.max(
+                model.inputs().skippedShare(),
+                published.map(version -> version.standing().unlabelledShare()).orElse(0f));
+        if (unlabelled - usual > limit.orElse(RISE_OF_UNLABELLED_MAX)) {
+            return Optional.of(String.format(
+                    Locale.ROOT,
+                    "The job skipped %.1f%% of the rows for a NULL label, where %.1f%% is usual; mend the labels, or ALTER MODEL %s PUBLISH to make that the usual share",
+                    100 * unlabelled,
+                    100 * usual,
+                    model.name()));
+        }
+        return Optional.empty();
+    }
+}
