@@ -9,6 +9,7 @@ import dev.weft.language.ProgramException;
 import dev.weft.store.LostFileException;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.LostSource;
 import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.model.ModelException;
@@ -50,6 +51,8 @@ public record Diagnosis(Outlook outlook, String reason) {
             InterruptedException.class,
             CancellationException.class);
 
+    private static final List<Class<? extends Throwable>> LOSSES = List.of(LostFileException.class, LostSource.class);
+
     public static Diagnosis of(Throwable failure) {
         String reason = failure.getMessage() == null ? failure.toString() : failure.getMessage();
         if (isAny(failure, List.of(StackOverflowError.class))) {
@@ -58,13 +61,21 @@ public record Diagnosis(Outlook outlook, String reason) {
         if (isAny(failure, REFUSALS)) {
             return new Diagnosis(Outlook.FINAL, reason);
         }
-        Optional<String> loss = LostFileException.messageIn(failure);
+        Optional<String> loss = Throwables.getCausalChain(failure).stream()
+                .filter(cause -> isAny(cause, LOSSES))
+                .findFirst()
+                .map(Throwable::getMessage);
         if (loss.isPresent()) {
             return new Diagnosis(Outlook.LOST, reason.contains(loss.get()) ? reason : reason + ": " + loss.get());
         }
         boolean passing = !(failure instanceof SuspectFailure)
-                && Throwables.getCausalChain(failure).stream().anyMatch(cause -> isAny(cause, FAULTS_OF_THE_CLUSTER));
+                && Throwables.getCausalChain(failure).stream().anyMatch(Diagnosis::isFaultOfTheCluster);
         return new Diagnosis(passing ? Outlook.PASSING : Outlook.SUSPECT, reason);
+    }
+
+    /** Goes by the failure's own type, and not by its causes. */
+    public static boolean isFaultOfTheCluster(Throwable failure) {
+        return isAny(failure, FAULTS_OF_THE_CLUSTER);
     }
 
     /** A failure on another node counts as what was thrown there. */

@@ -80,10 +80,10 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
         List<String> key = List.of(step.unusedName("$hash"), step.unusedName("$digest"));
         return "SELECT *, row_number() OVER (PARTITION BY %s) - 1 AS %s FROM %s AS repeats(%s, %1$s)"
                 .formatted(
-                        SourceDatabase.quoted(key),
-                        SourceDatabase.quoted(step.copyColumn()),
+                        SourceStatements.quoted(key),
+                        SourceStatements.quoted(step.copyColumn()),
                         step.call(NAME, rows),
-                        SourceDatabase.quoted(step.scan().task().columns()));
+                        SourceStatements.quoted(step.scan().task().columns()));
     }
 
     @Override

@@ -41,7 +41,7 @@ public final class SealedSourceFunction extends TableFunction<SealedSourceFuncti
     /** A query for the same rows, with the given names for their columns, that another query may be built around. */
     static String around(String rows, List<String> names) {
         return "SELECT * FROM (SELECT * FROM TABLE(weft.%s.%s(TABLE(\n%s\n)))) AS source(%s)"
-                .formatted(SCHEMA, NAME, rows, SourceDatabase.quoted(names));
+                .formatted(SCHEMA, NAME, rows, SourceStatements.quoted(names));
     }
 
     @Override

@@ -26,7 +26,7 @@ final class SourceSlicer {
      */
     private record Slice(String column, Optional<Long> from, Optional<Long> to) {
         String condition() {
-            String name = SourceDatabase.quoted(column);
+            String name = SourceStatements.quoted(column);
             if (from.isEmpty()) {
                 return to.map(end -> "%1$s < %2$d OR %1$s IS NULL".formatted(name, end))
                         .orElse("true");

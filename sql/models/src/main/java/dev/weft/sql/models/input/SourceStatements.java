@@ -7,6 +7,8 @@ import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Puts a model's SQL in the settings that it was written in, so that it means the same in training and in scoring. */
 public final class SourceStatements {
@@ -25,5 +27,13 @@ public final class SourceStatements {
     public static InternalQuery of(FrozenQuery source, String sql) {
         return of(source.query().withSql(sql), Instant.ofEpochMilli(source.timeMillis()))
                 .reading(Json.read(source.snapshot(), FrozenTables.class));
+    }
+
+    static String quoted(List<String> names) {
+        return names.stream().map(SourceStatements::quoted).collect(Collectors.joining(", "));
+    }
+
+    static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.spi.query;
 
+import dev.weft.cluster.rpc.RemoteFailure;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
@@ -16,6 +17,9 @@ public interface InternalQueries {
 
     /** Which of its settings the values of each column of a query depend on, in the columns' order. It does not run the query. */
     List<Set<ClientSetting>> settingsRead(InternalQuery query);
+
+    /** A query's failure and its causes, outermost first, each as the type that it had on the node that threw it. */
+    List<RemoteFailure> causesOf(Throwable failure);
 
     /** Plans a query without running it. */
     QueryEstimate estimate(InternalQuery query);

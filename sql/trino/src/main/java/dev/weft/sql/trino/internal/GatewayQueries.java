@@ -9,6 +9,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.CpuBudget;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -239,6 +240,11 @@ public final class GatewayQueries implements InternalQueries {
             }
         });
         return rows;
+    }
+
+    @Override
+    public List<RemoteFailure> causesOf(Throwable failure) {
+        return QueryFailures.causesOf(failure);
     }
 
     @Override

@@ -1,0 +1,46 @@
+package dev.weft.sql.models.input;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import java.time.Instant;
+import java.util.List;
+
+/** Fixes all that a source's rows depend on, and refuses one that could give other rows on a second reading. */
+final class SourceFreezer {
+    /** The catalogs whose tables are generated, and so are the same every time. */
+    private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
+
+    private SourceFreezer() {}
+
+    static FrozenQuery freeze(SourceQueries queries, SourceQuery query, Snapshot snapshot) {
+        Instant now = Instant.now();
+        InternalQueries.Description description = queries.describe(query, snapshot, now);
+        FrozenTables frozen = description.frozen();
+        for (InternalQueries.FunctionUse function : description.functions()) {
+            if (!function.deterministic()) {
+                throw new FeedException(
+                        "A model's query cannot call %s(): training must be able to read the same rows again"
+                                .formatted(function.name()));
+            }
+        }
+        for (String table : description.tables()) {
+            String catalog = table.substring(0, table.indexOf('.'));
+            boolean stored =
+                    catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
+            if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
+                throw new FeedException(
+                        ("A model's query cannot read %1$s, which has no snapshots; copy it into a table first, with CREATE TABLE %2$s AS SELECT * FROM %1$s")
+                                .formatted(table, table.substring(table.lastIndexOf('.') + 1)));
+            }
+        }
+        List<String> tables = frozen.versions().entrySet().stream()
+                .map(table -> table.getKey() + "@" + table.getValue())
+                .toList();
+        return new FrozenQuery(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
+    }
+}
