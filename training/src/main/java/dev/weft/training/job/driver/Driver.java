@@ -1,37 +1,26 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.rpc.Peer;
 import dev.weft.planner.Plan;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
-import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobGoal;
 import dev.weft.training.job.control.JobStateMachine;
 import dev.weft.training.job.control.JobStatus;
-import dev.weft.training.job.control.OpenedAttempt;
 import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.LayoutController;
-import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
-import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
-import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
-import dev.weft.training.job.records.Jobs;
-import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Validator;
-import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
@@ -39,8 +28,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -55,18 +42,7 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration COMMIT_OVERDUE = Duration.ofSeconds(90);
 
-    /** The parts with which the driver carries out one attempt. */
-    private record RunningAttempt(
-            RunId run,
-            ResumePoint resumePoint,
-            AttemptLayout attemptLayout,
-            VersionLeases leases,
-            GrantSender grantSender,
-            VersionCommitter committer) {}
-
     private final ClusterNode cluster;
-    private final Store store;
-    private final Validator validator;
     private final LayoutController layoutController;
     private final Job job;
     private final JobFeeds jobFeeds;
@@ -75,7 +51,10 @@ final class Driver implements AutoCloseable {
     private final JobStateMachine jobStateMachine;
     private final ActivityWatch activityWatch;
     private final Attendance attendance;
-    private final Errands sampling = new Errands();
+    private final Setbacks setbacks;
+    private final JobSampling sampling;
+    private final AttemptOpener opener;
+    private final JobEnder ender;
 
     /** All other commands that are under way. They are cancelled, and replaced, by each try to end the job. */
     private Errands errands = new Errands();
@@ -83,16 +62,10 @@ final class Driver implements AutoCloseable {
     private volatile Optional<AttemptLayout> latest = Optional.empty();
     private RunningAttempt running;
     private volatile long attempt;
-    private volatile boolean sampledEarly;
-    private boolean ending;
-    private volatile String lastLogged = "";
     private volatile boolean closed;
 
     Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
-        this.validator = validator;
         this.cluster = cluster;
-        this.store = store;
-
         this.job = job;
         this.layoutController = new LayoutController(cluster, clusterPlanner, job);
         this.attempt = job.attempt();
@@ -113,6 +86,10 @@ final class Driver implements AutoCloseable {
         this.jobStateMachine = new JobStateMachine(goal, job.attempt() > 0);
         this.activityWatch = new ActivityWatch(cluster.clock());
         this.attendance = new Attendance(cluster.membership(), cluster.clock());
+        this.setbacks = new Setbacks(job.id());
+        this.sampling = new JobSampling(jobFeeds, activityWatch, setbacks);
+        this.opener = new AttemptOpener(cluster, store, validator, layoutController, job);
+        this.ender = new JobEnder(cluster, store, validator, layoutController, job);
         noteEarlierStall();
     }
 
@@ -148,11 +125,11 @@ final class Driver implements AutoCloseable {
 
     /** Takes a node's report, and returns whether its attempt goes on. */
     synchronized boolean hear(ProgressReport report) {
-        if (running != null && running.run.equals(report.run())) {
-            running.attemptLayout.hear(report);
+        if (running != null && running.run().equals(report.run())) {
+            running.attemptLayout().hear(report);
         }
         handle(new DriverEvent.Reported(report));
-        return running != null && running.run.equals(report.run());
+        return running != null && running.run().equals(report.run());
     }
 
     JobStatus status() {
@@ -194,23 +171,26 @@ final class Driver implements AutoCloseable {
         Errands group = errands;
         switch (command) {
             case DriverCommand.Open open ->
-                ask(group, () -> openAttempt(open, group), failure -> new DriverEvent.NotOpened(reasonOf(failure)));
-            case DriverCommand.SendGrant sendGrant -> current.grantSender.sendGrant(sendGrant.grant());
+                ask(
+                        group,
+                        () -> openAttempt(open, group),
+                        failure -> new DriverEvent.NotOpened(Setbacks.reasonOf(failure)));
+            case DriverCommand.SendGrant sendGrant -> current.grantSender().sendGrant(sendGrant.grant());
             case DriverCommand.Sample sample ->
                 ask(
-                        sampling,
-                        () -> sample(current, sample),
-                        failure -> new DriverEvent.NotFed(sample.attempt(), reasonOf(failure)));
+                        sampling.errands(),
+                        () -> sampling.sample(current, sample),
+                        failure -> new DriverEvent.NotFed(sample.attempt(), Setbacks.reasonOf(failure)));
             case DriverCommand.Commit commit ->
                 ask(
                         group,
                         () -> commit(current, commit),
-                        failure -> new DriverEvent.NotCommitted(commit.attempt(), reasonOf(failure)));
+                        failure -> new DriverEvent.NotCommitted(commit.attempt(), Setbacks.reasonOf(failure)));
             case DriverCommand.WriteLosses write ->
                 ask(
                         group,
                         () -> writeLosses(current, write),
-                        failure -> new DriverEvent.NotCommitted(write.attempt(), reasonOf(failure)));
+                        failure -> new DriverEvent.NotCommitted(write.attempt(), Setbacks.reasonOf(failure)));
             case DriverCommand.ReleaseSpools(long before) ->
                 group.start(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
             case DriverCommand.DiscardSpools(var spools) ->
@@ -235,10 +215,10 @@ final class Driver implements AutoCloseable {
             try {
                 answer(group, activityWatch.during(call));
             } catch (RuntimeException | StackOverflowError e) {
-                answer(group, eventFor(e, setback.apply(e), counts, group));
+                answer(group, setbacks.eventFor(e, setback.apply(e), counts, group));
             } catch (Error e) {
                 // The thread's handler then logs the error, and ends the node if it was for lack of memory.
-                answer(group, eventFor(e, setback.apply(e), counts, group));
+                answer(group, setbacks.eventFor(e, setback.apply(e), counts, group));
                 throw e;
             }
         });
@@ -250,141 +230,32 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    private DriverEvent eventFor(Throwable failure, DriverEvent setback, Predicate<Throwable> counts, Errands group) {
-        Diagnosis diagnosis = Diagnosis.of(failure);
-        if (!group.isCancelled()) {
-            log(diagnosis, failure);
-        }
-        DriverEvent suspect = new DriverEvent.Suspect(setback, diagnosis.reason());
-        DriverEvent fatal = new DriverEvent.FailedForGood(diagnosis.reason());
-        return switch (diagnosis.outlook()) {
-            case PASSING -> setback;
-            case SUSPECT -> counts.test(failure) ? suspect : setback;
-            // Sampling reads only the source and the encoding. Other commands also read files that a new attempt makes
-            // again.
-            case LOST -> setback instanceof DriverEvent.NotFed ? fatal : suspect;
-            case FINAL -> setback instanceof DriverEvent.NotEnded ? suspect : fatal;
-        };
-    }
-
-    /** Logs a failure, unless it is the same as the last. */
-    private void log(Diagnosis diagnosis, Throwable failure) {
-        if (!diagnosis.reason().equals(lastLogged)) {
-            lastLogged = diagnosis.reason();
-            if (diagnosis.outlook() == Diagnosis.Outlook.SUSPECT) {
-                LOG.warn(failure, "Job %d met an unexpected failure", job.id());
-            } else {
-                LOG.info("Job %d has a setback: %s", job.id(), diagnosis.reason());
-            }
-        }
-    }
-
-    private static String reasonOf(Throwable failure) {
-        return Diagnosis.of(failure).reason();
-    }
-
-    /**
-     * Opens and lays out an attempt. All that may refuse comes before the transaction, so that a stalled job does not
-     * fill the log with attempts.
-     */
     private DriverEvent openAttempt(DriverCommand.Open open, Errands group) {
-        Snapshot snapshot = cluster.catalog().snapshot();
-        Job recorded = Jobs.find(snapshot, job.id())
-                .filter(Job::isActive)
-                .orElseThrow(() -> new ClusterException("The job has ended"));
-        cluster.membership().probeMajority(snapshot);
-        ResumePoint resumePoint =
-                ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
-        Optional<HoldoutTrend> trend = resumePoint.trend(snapshot);
-        if (trend.filter(HoldoutTrend::stopped).isPresent()) {
+        AttemptOpener.Start start = opener.findStart();
+        if (start.hasConverged()) {
             return new DriverEvent.Converged();
         }
-        Model model = resumePoint.recipe().model();
-        sampleWhilePlanning(resumePoint, model);
-        AttemptLayout attemptLayout = layoutController.assign(
-                model, resumePoint.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);
-        NodeAssignment nodeAssignment = attemptLayout.assignment();
-        RunId run = new RunId(job.id(), recorded.nextAttempt(snapshot));
-        VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, resumePoint, trend);
-        if (!cluster.catalog().commit(Jobs.openNextAttempt(snapshot, recorded)).committed()) {
-            throw new ClusterException("The job's record changed while an attempt was being opened");
-        }
-
-        var self = new Peer.Named(cluster.self().id(), cluster.self().address());
-        AttemptAssignment assignment = new AttemptAssignment(
-                run, self, model, nodeAssignment.plan().layout(), nodeAssignment.seats(), resumePoint.from());
-        VersionLeases leases = new VersionLeases(store, cluster.clock(), "TRAIN MODEL " + model.name());
-        GrantSender grantSender =
-                new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, attemptLayout, from));
-        attempt = run.attempt();
-        resumePoint.restoring().ifPresent(lost -> leases.reserve(lost.number()));
+        sampling.startWhilePlanning(
+                start.resumePoint(), layoutController.shortestIterationMillis(start.model()), goal, now());
+        RunningAttempt opened = opener.open(start, open, latest, this::handle, this::newShares);
+        attempt = opened.run().attempt();
+        start.resumePoint().restoring().ifPresent(lost -> opened.leases().reserve(lost.number()));
         synchronized (this) {
             if (group.isCancelled()) {
-                leases.close();
+                opened.leases().close();
                 throw new CancellationException("The job is ending");
             }
-            running = new RunningAttempt(run, resumePoint, attemptLayout, leases, grantSender, committer);
-            latest = Optional.of(attemptLayout);
+            running = opened;
+            latest = Optional.of(opened.attemptLayout());
         }
-        LOG.info(
-                "Job %d of model '%s' opens attempt %d from version %d, as a %s layout; nodes: %d",
-                job.id(),
-                job.terms().model(),
-                run.attempt(),
-                assignment.fromVersion(),
-                assignment.layout().strategy(),
-                nodeAssignment.workers().size());
-        return new DriverEvent.Opened(new OpenedAttempt(
-                run.attempt(),
-                assignment.fromVersion(),
-                resumePoint
-                        .restoring()
-                        .map(Version::number)
-                        .map(OptionalLong::of)
-                        .orElse(OptionalLong.empty()),
-                nodeAssignment.workers(),
-                nodeAssignment.stateBytesPerNode(),
-                nodeAssignment.iterationMillis(),
-                assignment.layout().slack(),
-                model.program().step(model.program().steadyFrom()).result().isPresent()));
-    }
-
-    /**
-     * Starts to sample the source while the job is planned, since the nodes would otherwise stand idle. The attempt's
-     * own request then finds the spool, or waits for it. This is skipped for a job that has a time to run, on nodes
-     * that were not measured, since only its plan can tell how much to sample.
-     */
-    private void sampleWhilePlanning(ResumePoint resumePoint, Model model) {
-        OptionalDouble millis = layoutController.shortestIterationMillis(model);
-        long from = resumePoint.from().map(Version::number).orElse(0L) + 1;
-        boolean extentUnknown = millis.isEmpty() && goal.deadline() != JobGoal.NONE;
-        if (extentUnknown || sampledEarly || resumePoint.restoring().isPresent() || from > goal.version()) {
-            return;
-        }
-        sampledEarly = true;
-        long until = goal.lastReachable(from, millis.orElse(0), now());
-        sampling.start(() -> {
-            try {
-                activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until));
-            } catch (RuntimeException e) {
-                // The attempt's own request tries again, and reports its failure.
-                if (!sampling.isCancelled()) {
-                    log(Diagnosis.of(e), e);
-                }
-            }
-        });
-    }
-
-    private DriverEvent sample(RunningAttempt current, DriverCommand.Sample sample) {
-        return new DriverEvent.Fed(
-                sample.attempt(), jobFeeds.spool(current.resumePoint.recipe(), sample.from(), sample.until()));
+        return new DriverEvent.Opened(opener.announce(opened));
     }
 
     private DriverEvent commit(RunningAttempt current, DriverCommand.Commit commit) {
-        current.committer.commit(
-                commit, jobFeeds.countsOf(current.resumePoint.recipe()), current.leases.of(commit.version()));
-        current.leases.release(commit.version());
-        if (current.committer.hasConverged()) {
+        current.committer().commit(
+                commit, jobFeeds.countsOf(current.resumePoint().recipe()), current.leases().of(commit.version()));
+        current.leases().release(commit.version());
+        if (current.committer().hasConverged()) {
             LOG.info(
                     "Job %d stops early at version %d: the held-out loss no longer improves",
                     job.id(), commit.version());
@@ -394,15 +265,15 @@ final class Driver implements AutoCloseable {
     }
 
     private DriverEvent writeLosses(RunningAttempt current, DriverCommand.WriteLosses write) {
-        long version = current.resumePoint.restoring().orElseThrow().number();
-        current.committer.write(write.losses(), current.leases.of(version));
+        long version = current.resumePoint().restoring().orElseThrow().number();
+        current.committer().write(write.losses(), current.leases().of(version));
         return new DriverEvent.LossesWritten(write.attempt());
     }
 
     private void reconsider(RunningAttempt current, DriverCommand.Reconsider reconsider) {
         layoutController
-                .reconsider(current.attemptLayout, reconsider.trusted(), secondsLeft(), now())
-                .ifPresent(reassign -> reassign(current.run, reassign));
+                .reconsider(current.attemptLayout(), reconsider.trusted(), secondsLeft(), now())
+                .ifPresent(reassign -> reassign(current.run(), reassign));
     }
 
     private Optional<Plan> newShares(RunId run, AttemptLayout attemptLayout, long from) {
@@ -429,51 +300,27 @@ final class Driver implements AutoCloseable {
         return status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
     }
 
+    /** Closes this driver, unless it has to try again. If the job is then still active, it gets a new one. */
     private void end(Optional<String> error, BiFunction<JobFinisher, RunId, JobFinisher.Outcome> finish) {
         sampling.cancel();
         errands.cancel();
         errands = new Errands();
-        boolean firstTry = !ending;
-        ending = true;
         ask(
                 errands,
                 () -> {
-                    if (firstTry) {
-                        noteEnd(error);
+                    ender.noteOnce(error, latest);
+                    if (ender.tryToEnd(attempt, finish)) {
+                        close();
                     }
-                    return recordEnd(finish);
+                    return new DriverEvent.NotEnded(Optional.empty(), false);
                 },
                 failure -> new DriverEvent.NotEnded(
-                        Optional.of(reasonOf(failure)), failure instanceof CatalogUnavailable));
-    }
-
-    private void noteEnd(Optional<String> error) {
-        error.ifPresentOrElse(
-                reason -> LOG.warn(
-                        "Job %d of model '%s' fails: %s", job.id(), job.terms().model(), reason),
-                () -> LOG.info(
-                        "Job %d of model '%s' ends", job.id(), job.terms().model()));
-        latest.ifPresent(layoutController::calibrate);
-    }
-
-    /** Closes this driver, unless it has to try again. If the job is then still active, it gets a new one. */
-    private DriverEvent recordEnd(BiFunction<JobFinisher, RunId, JobFinisher.Outcome> finish) {
-        try {
-            JobFinisher finisher = new JobFinisher(cluster, store, validator);
-            if (finish.apply(finisher, new RunId(job.id(), attempt)) != JobFinisher.Outcome.OVERTAKEN) {
-                close();
-            }
-        } catch (FencedException _) {
-            // The job has ended or moved on.
-            close();
-        }
-        return new DriverEvent.NotEnded(Optional.empty(), false);
+                        Optional.of(Setbacks.reasonOf(failure)), failure instanceof CatalogUnavailable));
     }
 
     private void closeAttempt() {
         if (running != null) {
-            running.grantSender.close();
-            running.leases.close();
+            running.close();
             running = null;
         }
     }

@@ -34,7 +34,7 @@ final class SourceFreezer {
                     catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
             if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
                 throw new FeedException(
-                        ("A model's query cannot read %1$s, which has no snapshots; copy it into a table first, with CREATE TABLE %2$s AS SELECT * FROM %1$s")
+                        "A model's query cannot read %1$s, which has no snapshots; copy it into a table first, with CREATE TABLE %2$s AS SELECT * FROM %1$s"
                                 .formatted(table, table.substring(table.lastIndexOf('.') + 1)));
             }
         }
