@@ -8,6 +8,7 @@ import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.BucketReader.Bucket;
 import dev.weft.training.input.scan.Shelves.Shelf;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -53,8 +54,9 @@ final class CopyDealer {
         try {
             return task.get();
         } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw new IllegalStateException(e.getCause());
+            Throwable cause = Objects.requireNonNull(e.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
         }
     }
 

@@ -16,7 +16,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -49,16 +48,16 @@ public final class Dealing {
                 scan.members().stream().mapToLong(Member::memoryBytes).min().orElse(0);
         var sizing = StrayRows.Sizing.of(
                 sourceRows, window.share(), hashBytes.length, Math.max(FILTER_BYTES_MIN, memory / SHARE_OF_MEMORY));
-        var total = new AtomicReference<>(Tally.NONE);
+        Queue<Tally> tallies = new ConcurrentLinkedQueue<>();
         forEachBucket(Shelf.HASHES, hashBytes, (member, bucket) -> {
             var request = new CopyDealer.TallyRequest(bucket, hashBytes.length, window, sizing);
             Tally tally = node.rpc().call(member, CopyDealer.TALLY, request, BUCKET_TIMEOUT);
-            total.accumulateAndGet(tally, Tally::plus);
+            tallies.add(tally);
             if (tally.strays() > 0) {
                 nodesWithStrays.add(member.id());
             }
         });
-        return total.get();
+        return tallies.stream().reduce(Tally.NONE, Tally::plus);
     }
 
     /** Puts the filters that {@link #tally} has made in the store. */
