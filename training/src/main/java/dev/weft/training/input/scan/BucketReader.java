@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.executor.memory.RandomAccessBytes;
@@ -129,7 +130,11 @@ final class BucketReader {
 
     private Chunk chunk(Peer node, Bucket bucket, int start) {
         var request = new ChunkRequest(bucket.scan, bucket.shelf, bucket.slot, start);
-        RpcMessage<Integer> answer = rpc.exchange(node, CHUNK, RpcMessage.of(request), CHUNK_TIMEOUT);
-        return new Chunk(answer.data(), Objects.requireNonNull(answer.value()));
+        try {
+            RpcMessage<Integer> answer = rpc.exchange(node, CHUNK, RpcMessage.of(request), CHUNK_TIMEOUT);
+            return new Chunk(answer.data(), Objects.requireNonNull(answer.value()));
+        } catch (RemoteFailure e) {
+            throw ScanResult.naming(node, e);
+        }
     }
 }

@@ -25,6 +25,7 @@ public final class Dealing {
     private static final Duration BUCKET_TIMEOUT = Duration.ofHours(1);
 
     private static final int BUCKETS_AT_ONCE_MAX = 4;
+    private static final long NODE_BYTES_FOR_A_BUCKET = 1L << 30;
 
     /** The filters of strays, which every scanning node holds, take at most one part in this many of its memory. */
     private static final int SHARE_OF_MEMORY = 64;
@@ -85,6 +86,11 @@ public final class Dealing {
         return scan.seal(Shelf.DEALT, dealers, lease);
     }
 
+    private static int bucketsAtOnce(Member member) {
+        return Math.clamp(
+                Math.min(member.cores(), member.memoryBytes() / NODE_BYTES_FOR_A_BUCKET), 1, BUCKETS_AT_ONCE_MAX);
+    }
+
     /** Each node takes the next bucket when it has finished one, so a slow node takes fewer. */
     private void forEachBucket(Shelf shelf, long[] bytes, BiConsumer<Member, Bucket> work) {
         List<Peer.Named> peers = scan.members().stream()
@@ -95,11 +101,8 @@ public final class Dealing {
                 .filter(slot -> bytes[slot] > 0)
                 .forEach(slot -> left.add(new Bucket(scan.id(), shelf, slot, bytes[slot], peers)));
         Runnable progress = ProgressWatch.signOfProgress();
-        scan.onAllTogether(member -> FanOut.run(
-                IntStream.range(0, Math.clamp(member.cores(), 1, BUCKETS_AT_ONCE_MAX))
-                        .boxed()
-                        .toList(),
-                _ -> {
+        scan.onAllTogether(member ->
+                FanOut.run(IntStream.range(0, bucketsAtOnce(member)).boxed().toList(), _ -> {
                     for (Bucket bucket = left.poll(); bucket != null; bucket = left.poll()) {
                         work.accept(member, bucket);
                         progress.run();

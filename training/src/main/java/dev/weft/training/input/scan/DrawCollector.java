@@ -21,6 +21,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class DrawCollector implements ScanCollector {
     private static final ByteSink NO_PAYLOAD = new ByteSink();
 
+    /** A draw keeps only its share of the source, so it need combine only the commonest rows, and takes so much less memory. */
+    private static final int FEWER_ROWS_HELD = 8;
+
     private final SourceScan.Draw draw;
     private final Shuffle shuffle;
     private final SegmentRange window;
@@ -54,9 +57,13 @@ final class DrawCollector implements ScanCollector {
         Lane(ExampleReader reader, RowCounter counter) {
             this.reader = reader;
             this.counter = counter;
-            // With equal capacities, the records of hashes foretell how many the rows would take.
+            // The hashes are combined as a later scan would combine the rows, and so foretell how many records it would
+            // make.
             int capacity = RecordCombiner.capacityFor(draw.encoding());
-            laneRows = new RecordCombiner(drawn, content -> window.slotOf(shuffle, shuffle.homeOf(content)), capacity);
+            laneRows = new RecordCombiner(
+                    drawn,
+                    content -> window.slotOf(shuffle, shuffle.homeOf(content)),
+                    Math.ceilDiv(capacity, FEWER_ROWS_HELD));
             laneHashes =
                     new RecordCombiner(hashes, content -> Bucketing.HASHES.of(content, draw.hashBuckets()), capacity);
         }

@@ -6,6 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
@@ -153,10 +154,7 @@ public final class ScanResult implements AutoCloseable {
                     try {
                         call.accept(member);
                     } catch (RemoteFailure e) {
-                        throw e.is(ScratchException.class)
-                                ? new ClusterException(
-                                        "The node at %s: %s".formatted(member.address(), e.getMessage()), e)
-                                : e;
+                        throw naming(member, e);
                     }
                 },
                 () -> {
@@ -164,6 +162,13 @@ public final class ScanResult implements AutoCloseable {
                         throw nodeLost();
                     }
                 });
+    }
+
+    /** A node does not say whose disk it is that has damaged its temporary file. */
+    static ClusterException naming(Peer node, RemoteFailure failure) {
+        return failure.is(ScratchException.class)
+                ? new ClusterException("The node at %s: %s".formatted(node.address(), failure.getMessage()), failure)
+                : failure;
     }
 
     private static ClusterException nodeLost() {

@@ -252,8 +252,11 @@ final class Driver implements AutoCloseable {
     }
 
     private DriverEvent commit(RunningAttempt current, DriverCommand.Commit commit) {
-        current.committer().commit(
-                commit, jobFeeds.countsOf(current.resumePoint().recipe()), current.leases().of(commit.version()));
+        current.committer()
+                .commit(
+                        commit,
+                        jobFeeds.countsOf(current.resumePoint().recipe()),
+                        current.leases().of(commit.version()));
         current.leases().release(commit.version());
         if (current.committer().hasConverged()) {
             LOG.info(
