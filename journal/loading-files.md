@@ -61,7 +61,8 @@ a spreadsheet's serial numbers are integers, and `""` in a file that quotes ever
 - Value by value on the workers is enough for `01234`, but not for `1.250` or `+47`, which depend on their neighbours. A file that made a table could then not be appended to it.
 - In the pass that guesses types. An append has no such pass, and that pass is about two fifths of a load's time above.
 - In the first megabyte, which misses a second file.
-- **In the client's cutter**, which sees every record anyway. `CsvSurvey` drops a column as soon as it is beyond doubt, and knows file and line for free.
+- **In the client's cutter**, which sees every record anyway. `CsvSurvey` drops a column as soon as it is beyond doubt, and knows file and line for free. It halves the cutter's rate, from 604 to 709 MB
+  for a second of CPU to 303 to 403 (three runs each, in turn, on 73 MB of eight mixed columns, on a busy machine). That is still about three times the fastest load above; a whole load was not timed again.
 
 **Asking, not converting.** We could infer decimal commas, and read `NA` as NULL as pandas does. But `1,2` is also a list, and `NA` is Namibia. So a new table keeps a doubtful column as text and says why, as it does for dates.
 `NA` among numbers is refused, because text there is never what the user wants, and a model would train on it. Rows of bare commas are kept, since an unload writes a row of NULLs so.
@@ -71,3 +72,4 @@ Our first rule for stray quotes, that each line has the header's width, would al
 
 **Parquet.** One `FileType` says what a column means, unites it with other files', and plans its conversion. Loads and attached folders share it. Hive's own coercions were not used, because they round without a word.
 A duration could have been a decimal of seconds, but that is again a bare number, and would be appended to a column of nanoseconds. Brotli and LZ4 come from libraries that were on the class path already.
+Of 87 files from Apache's parquet-testing, 60 load. The others are damaged on purpose, encrypted, too large, or have types, encodings or old forms of lists that Weft does not read, and no load's refusal is a Java error.
