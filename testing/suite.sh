@@ -19,10 +19,12 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
     acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
     MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
-# ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
-slow_unit_tests=(FailedStepsTest GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
-    TrainingSimulationTest RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest
-    MatrixFunctionsTest StandardNetworkTest GradientTest CuttersTest FramesTest)
+# ./weft test quick leaves out these unit tests, which take longer than about ten seconds, and the acceptance and fuzz modules.
+# Whatever starts, stops or damages real gateways is among them.
+slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureTest FailedStepsTest RunningClusterTest CatalogRecoveryTest
+    DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest StoreSimulationTest TrainingSimulationTest StoreNodeTest FullHeapExitTest
+    UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
+    FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest GradientTest CuttersTest FramesTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
 install_tools_for() {
@@ -215,6 +217,8 @@ start_quick_tests() {
     for module in $(modules_of "$files"); do
         start_tests "${module/\//-}" "$(classes_in "$root/$module/src/test/java")$(printf ',!%s' "${slow_unit_tests[@]}")" -pl "$module" -am
     done
+    wait
+    awk '/Tests run:.* -- in / && $(NF - 4) > 20 { print "slow:  " $NF " took " $(NF - 4) " s; see slow_unit_tests in testing/suite.sh" }' "$logs"/*.log
 }
 
 # One Maven run compiles the modules of the chosen classes and those that they depend on, and then runs the classes.
