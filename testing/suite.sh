@@ -19,12 +19,13 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
     acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
     MillionFilesTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
-# ./weft test quick leaves out these unit tests, which take longer than about ten seconds, and the acceptance and fuzz modules.
+# ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
 # Whatever starts, stops or damages real gateways is among them.
 slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureTest FailedStepsTest RunningClusterTest CatalogRecoveryTest
     DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest StoreSimulationTest TrainingSimulationTest StoreNodeTest FullHeapExitTest
     UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
-    FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest GradientTest CuttersTest FramesTest)
+    EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
+    GradientTest CuttersTest FramesTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
 install_tools_for() {
@@ -102,6 +103,8 @@ parts_running() {
 start_tests() {
     local name=$1 classes=$2
     shift 2
+    # Maven itself has little to do here, and would spend most of its time in the optimizing compiler. The tests' JVM is not affected.
+    local -x MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}"
     start_part "$name" compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip "-Dtest=$classes" \
         "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
 }
@@ -218,7 +221,7 @@ start_quick_tests() {
         start_tests "${module/\//-}" "$(classes_in "$root/$module/src/test/java")$(printf ',!%s' "${slow_unit_tests[@]}")" -pl "$module" -am
     done
     wait
-    awk '/Tests run:.* -- in / && $(NF - 4) > 20 { print "slow:  " $NF " took " $(NF - 4) " s; see slow_unit_tests in testing/suite.sh" }' "$logs"/*.log
+    awk '/Tests run:.* s -- in / && $(NF - 4) > 20 { print "slow:  " $NF " took " $(NF - 4) " s; see slow_unit_tests in testing/suite.sh" }' "$logs"/*.log
 }
 
 # One Maven run compiles the modules of the chosen classes and those that they depend on, and then runs the classes.
