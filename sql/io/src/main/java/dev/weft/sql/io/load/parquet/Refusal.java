@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load.parquet;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.VerifyException;
 import io.airlift.compress.v3.MalformedInputException;
 import io.trino.parquet.ParquetCorruptionException;
 import java.io.IOException;
@@ -19,7 +20,7 @@ public final class Refusal extends IllegalArgumentException {
     public static boolean isOfContent(Exception failure) {
         return switch (failure) {
             case IllegalArgumentException _, IndexOutOfBoundsException _, MalformedInputException _ -> true;
-            case ParquetCorruptionException _ -> true;
+            case ParquetCorruptionException _, VerifyException _ -> true;
             case ParquetRuntimeException _ -> !(failure.getCause() instanceof IOException);
             default -> failure.getCause() instanceof TException;
         };
