@@ -34,6 +34,7 @@ One dedicated gateway and two workers, on a machine whose load was about twice i
 - A view's text is parsed for each use. A `WITH` query inside it is therefore known by its view and its place in the text, and a view by its name and the user whose rights it has.
 - A model's source gets no marks. It is repeatable already, and its ties go by the names of its symbols, which a mark would change.
 - Nothing is pushed through a shared result. `NarrowSharedResults` gives it the union of the columns and conditions of its uses, so that two lookups stay lookups.
+- A cancelled stage's input ends early, and looks complete. Our first form would have let such a use win, and give the others too few rows. We found that by reading the scheduler, and never saw it. Now a stage is noted as cancelled before those below it are.
 - A wrong guess: we took the function's catalog for a formality. The first run failed, since the catalog must be a part of the transaction.
 
 ## What is left

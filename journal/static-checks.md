@@ -11,4 +11,11 @@
 
 To choose the rules, we ran Error Prone's defaults on every other file of six modules. It had 102 findings. Six rules that are at odds with our style gave 67 of them, and are off. The others fail the check.
 
+With `-Werror`, Error Prone stopped at the first file that had a warning, so the check fails on any output instead.
+
 A tool that is set up wrongly finds nothing, and passes. So each run first gives each tool a planted fault. That failed at once, for a wrong guess of ours: an unused variable is `UnnamedVariable` in Java 25, not `UnusedVariable`.
+
+## The quick tests
+
+`./weft test quick` had grown to 227 s on 32 cores. One class that damages gateways took 130 s alone. On eleven cores of a machine whose load was twice its cores, leaving out the classes over about fifteen seconds gave 101 s, and 11 minutes of processor time.
+Keeping each part's Maven off the optimizing compiler, and leaving out two more classes of 56 s together, gave 85 s and 7.7 minutes. It was not timed on an idle machine. The command now names any class that takes over 20 s.

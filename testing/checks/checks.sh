@@ -60,13 +60,16 @@ write_javac_options() {
     sed 's/NullAway:ERROR/NullAway:OFF/' "$scratch/main" >"$scratch/test"
 }
 
+# Fails if javac says anything. With -Werror it would stop at the first file that has a warning.
 error_prone() {
-    local kind=$1
+    local kind=$1 findings status=0
     shift
-    "$JAVA_HOME/bin/javac" -J--add-opens=jdk.compiler/com.sun.tools.javac.{api,code,comp,file,main,model,parser,processing,tree,util}=ALL-UNNAMED \
+    findings=$("$JAVA_HOME/bin/javac" -J--add-opens=jdk.compiler/com.sun.tools.javac.{api,code,comp,file,main,model,parser,processing,tree,util}=ALL-UNNAMED \
         -J--sun-misc-unsafe-memory-access=allow -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -encoding UTF-8 \
-        --add-modules=jdk.incubator.vector -Xlint:-incubating -Werror -Xmaxerrs 1000 -Xmaxwarns 1000 -proc:none -implicit:none \
-        -XDcompilePolicy=simple -XDaddTypeAnnotationsToSymbol=true --should-stop=ifError=FLOW "@$scratch/paths" "@$scratch/$kind" "$@"
+        --add-modules=jdk.incubator.vector -Xlint:-incubating -Xmaxerrs 1000 -Xmaxwarns 1000 -proc:none -implicit:none \
+        -XDcompilePolicy=simple -XDaddTypeAnnotationsToSymbol=true --should-stop=ifError=FLOW "@$scratch/paths" "@$scratch/$kind" "$@" 2>&1) || status=1
+    [ -z "$findings" ] || { echo "$findings" && status=1; }
+    return $status
 }
 
 check_main_code() { error_prone main "$@"; }

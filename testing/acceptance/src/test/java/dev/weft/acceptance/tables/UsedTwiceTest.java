@@ -159,6 +159,17 @@ final class UsedTwiceTest {
     }
 
     @Test
+    void aUseThatIsCancelledMidwayTakesNoRowsFromTheOthers() {
+        String counts = """
+                WITH t AS (SELECT a.id, random() AS r FROM lines a, (VALUES 1, 2, 3, 4, 5) b(n))
+                SELECT (SELECT count(*) FROM t) + (SELECT count(*) FROM (SELECT id FROM t UNION ALL SELECT max(id) FROM lines LIMIT 1))""";
+
+        for (int run = 0; run < 10; run++) {
+            assertThat(sql.longValue(counts)).isEqualTo(5 * 60175 + 1);
+        }
+    }
+
+    @Test
     void twoLookupsReadOnlyTheirOwnFiles() {
         String lookups = """
                 WITH t AS (SELECT id, random() AS r FROM lines)

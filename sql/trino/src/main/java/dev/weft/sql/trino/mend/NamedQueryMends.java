@@ -6,7 +6,9 @@ import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.mend.UseMark.Kind;
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.reuse.CancelledStages;
 import io.trino.Session;
+import io.trino.execution.scheduler.PipelinedStageExecution;
 import io.trino.metadata.QualifiedObjectName;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.planner.PlanNodeIdAllocator;
@@ -62,6 +64,13 @@ public final class NamedQueryMends {
             mends.mark(plan, root, mends.markOf(table, query));
         }
         return plan;
+    }
+
+    @Fault.SameAs("NamedQueryMends.markUses")
+    @Mend("execution/scheduler/PipelinedStageExecution.cancel")
+    public static void noteCancelled(MethodHandle original, PipelinedStageExecution stage) throws Throwable {
+        CancelledStages.note(stage.getStageId(), stage.getAttemptId());
+        original.invoke(stage);
     }
 
     /** A repeatable query gives the same rows anyway, and its ties go by the names of its symbols, which marks would change. */

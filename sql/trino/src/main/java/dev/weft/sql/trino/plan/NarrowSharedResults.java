@@ -17,10 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -73,7 +73,7 @@ record NarrowSharedResults() implements PlanOptimizer {
         if (wants.size() == 1) {
             return use.unshared();
         }
-        SortedSet<Integer> columns = new TreeSet<>();
+        NavigableSet<Integer> columns = new TreeSet<>();
         List<Expression> conditions = new ArrayList<>();
         for (Want want : wants) {
             List<Symbol> theirs = want.use().outputs();

@@ -22,7 +22,7 @@ public final class SharedResultOperator implements Operator {
     private final PageSerializer serializer;
     private final PageDeserializer deserializer;
 
-    /** Null once there is a winner. */
+    /** Null once there is a winner, or the input has ended. Without a winner by then, nobody wants this use any more. */
     private @Nullable PageSpool own;
 
     private @Nullable PageSpool winner;
@@ -71,7 +71,8 @@ public final class SharedResultOperator implements Operator {
     @Override
     public void addInput(Page page) {
         if (own != null && page.getPositionCount() > 0) {
-            context.localUserMemoryContext().setBytes(PageSpool.MEMORY_BYTES + page.getSizeInBytes());
+            // The driver waits for that memory.
+            var _ = context.localUserMemoryContext().setBytes(PageSpool.MEMORY_BYTES + page.getSizeInBytes());
             own.add(serializer.serialize(page.getColumns(channels)));
             results.winner(task, result).ifPresent(this::follow);
         }
@@ -80,10 +81,12 @@ public final class SharedResultOperator implements Operator {
     @Override
     public void finish() {
         if (own != null) {
-            if (results.offer(task, result, own)) {
+            // The input of a task that is failing ends early too.
+            if (!context.getDriverContext().isTerminatingOrDone() && results.offer(task, result, own)) {
                 own = null;
             }
-            follow(results.winner(task, result).orElseThrow());
+            discardOwn();
+            results.winner(task, result).ifPresent(this::follow);
         }
     }
 
@@ -99,7 +102,7 @@ public final class SharedResultOperator implements Operator {
 
     @Override
     public boolean isFinished() {
-        return winner != null && nextPage == winner.pageCount();
+        return own == null && (winner == null || nextPage == winner.pageCount());
     }
 
     private void discardOwn() {
@@ -112,6 +115,6 @@ public final class SharedResultOperator implements Operator {
     @Override
     public void close() {
         discardOwn();
-        context.localUserMemoryContext().setBytes(0);
+        var _ = context.localUserMemoryContext().setBytes(0);
     }
 }

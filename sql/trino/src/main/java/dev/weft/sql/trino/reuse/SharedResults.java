@@ -39,9 +39,11 @@ public final class SharedResults {
         synchronized (this) {
             winners.putIfAbsent(id, new HashMap<>());
         }
+        CancelledStages.watch(id);
         query.addStateChangeListener(state -> {
             if (state.isDone()) {
                 forget(id).values().forEach(PageSpool::close);
+                CancelledStages.forget(id);
             }
         });
     }
@@ -66,9 +68,10 @@ public final class SharedResults {
         return Optional.ofNullable(winnersOf(task).get(new Key(task.attemptId(), result)));
     }
 
-    /** Returns whether a complete spool is the first. If so, it is no longer the caller's to close. */
-    synchronized boolean offer(TaskId task, SharedResultHandle result, PageSpool complete) {
-        return winnersOf(task).putIfAbsent(new Key(task.attemptId(), result), complete) == null;
+    /** Returns whether a spool whose input has ended is the first that is complete. If so, it is no longer the caller's to close. */
+    synchronized boolean offer(TaskId task, SharedResultHandle result, PageSpool spool) {
+        return !CancelledStages.include(task)
+                && winnersOf(task).putIfAbsent(new Key(task.attemptId(), result), spool) == null;
     }
 
     private Map<Key, PageSpool> winnersOf(TaskId task) {
