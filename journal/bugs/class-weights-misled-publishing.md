@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a trial of 19a2af73 as a user
 - **Reproduction:** none
-- **Test:** `PublishingTest.theHeldOutLossAndTheAucGoByTheWeights`
+- **Test:** `PublishingTest.withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows`, `PublishingTest.theHeldOutLossAndTheAucGoByTheWeights`
 
 **How it showed.** In ten nights, four versions with a better weighted loss were withheld, and one that was 3% worse was published.
 

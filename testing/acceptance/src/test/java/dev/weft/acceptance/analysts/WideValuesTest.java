@@ -71,7 +71,7 @@ final class WideValuesTest {
                 CREATE MODEL bagged WITH (label = 'y', id = 'id', embed = ARRAY['terms'], embedding_size = 2048, hidden = ARRAY[4],
                     batch_size = 16, optimizer = 'sgd', holdout = 'id > 512') AS SELECT * FROM bags""");
 
-        sql.execute("TRAIN MODEL bagged FOR 1 EPOCH");
+        sql.execute("TRAIN MODEL bagged FOR 1 EPOCH WITH (publish = false)");
 
         String predict =
                 "SELECT probabilities FROM TABLE(predict('bagged', TABLE(SELECT * FROM bags WHERE %s))) WHERE %s";

@@ -169,7 +169,7 @@ final class SourceSettingsTest {
                     .toList();
             assertThat(fingerprints).containsOnly(fingerprints.getFirst());
             String scores =
-                    "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('%s', TABLE(source_settings.%s)))";
+                    "SELECT to_hex(checksum(probabilities)) FROM TABLE(predict('%s', TABLE(source_settings.%s), 10))";
             assertThat(home.value(scores.formatted("abroad_transform", "events")))
                     .isEqualTo(home.value(scores.formatted("abroad_stored", "prepared")));
         }

@@ -62,6 +62,25 @@ final class PublishingTest {
     }
 
     @Test
+    void withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows() {
+        sql.execute("""
+                CREATE TABLE rare_rows AS SELECT id, sin(id) AS a, sin(7919e0 * id) AS b,
+                    id * 7717 % 1009 < IF(sin(id) * sin(7919e0 * id) > 0.3, 54, 4) AS late FROM TABLE(sequence(1, 20000)) t(id)""");
+        sql.execute("""
+                CREATE MODEL rare WITH (label = 'late', id = 'id', holdout = 'id % 2 = 0', holdout_rows = 0,
+                    class_weights = MAP(ARRAY[true], ARRAY[70])) AS TABLE rare_rows""");
+        double published = Double.POSITIVE_INFINITY;
+        for (int night = 1; night <= 10; night++) {
+            Map<String, Object> job = row(sql, "TRAIN MODEL rare FOR 20 ITERATIONS");
+            double loss = sql.doubleValue("""
+                    SELECT sum(IF(late, -70 * ln(probabilities[2]), -ln(probabilities[1]))) / sum(IF(late, 70, 1))
+                    FROM TABLE(predict('rare', TABLE(SELECT * FROM rare_rows WHERE id %% 2 = 0), %d))""".formatted(20 * night));
+            assertThat(job).as("night %d", night).containsEntry("published", loss <= 1.02 * published);
+            published = job.get("published").equals(true) ? loss : published;
+        }
+    }
+
+    @Test
     void aJobCountsWhatItSkipsAndIsWithheldIfThatIsMuch() {
         sql.execute(
                 "CREATE TABLE nights AS SELECT x, carrier, IF(id > 300, IF(late, 'late', 'ok')) AS state FROM points");

@@ -85,7 +85,9 @@ final class WeekOfNightsTest {
         assertThat(job).containsEntry("state", "finished").containsEntry("published", false);
         assertThat((String) job.get("not_published_because"))
                 .startsWith("On the held-out rows kept with the published version");
-        assertThat(sql.doubleValue("SELECT auc FROM TABLE(evaluate(model => 'late', input => TABLE(yardstick)))"))
+        assertThat(sql.doubleValue(
+                        "SELECT auc FROM TABLE(evaluate(model => 'late', input => TABLE(yardstick), version => %d))"
+                                .formatted(number(job, "committed_version"))))
                 .as("the latest version")
                 .isLessThan(1 - bestPossibleAuc() + 0.01);
 

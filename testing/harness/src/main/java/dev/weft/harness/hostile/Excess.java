@@ -28,7 +28,7 @@ public enum Excess {
             """
             CREATE OR REPLACE MODEL bagged WITH (label = 'y', id = 'id', embed = ARRAY['terms'], embedding_size = 2048,
                 hidden = ARRAY[4], batch_size = 16, optimizer = 'sgd', holdout = 'id > 512') AS SELECT * FROM bags""",
-            "TRAIN MODEL bagged FOR 4 ITERATIONS",
+            "TRAIN MODEL bagged FOR 4 ITERATIONS WITH (publish = false)",
             "SELECT count(prediction) FROM TABLE(predict('bagged', TABLE(bags)))"),
 
     LONG_CATEGORIES("CREATE OR REPLACE MODEL documents WITH (label = 'y') AS"
