@@ -11,7 +11,7 @@
 
 **Cause.** A survey keeps exact moments for each element of each vector, outside the engine's accounts. The length of a vector was limited, but not their number.
 
-**Fix.** `SourceProfile` refuses a source with more numbers in a row than the heap has kilobytes. A model of 480,000 inputs, just below that, was still created on the smallest heap. We saw such statements end nodes without the fix.
+**Fix.** `SourceProfile` refuses a source with more numbers in a row than the heap has kilobytes, and half of that since [the survey keeps extremes too](wild-value-gave-a-wild-prediction.md). A model of 480,000 inputs, just below that, was still created on the smallest heap. We saw such statements end nodes without the fix.
 
 **Cost.** A model with over half a million inputs needs nodes with more than the smallest heap.
 

@@ -13,4 +13,4 @@
 
 **Fix.** `TameNumbers` leaves wild values out of the scale, inputs are bounded, and a row with a wild label is skipped. [The journal](../unseen-and-wild-values.md) has the options.
 
-**Cost.** A trend is followed only about half a range beyond the fitted rows. A row may have a third as many numbers as before: one for every 3 kB of a node's heap.
+**Cost.** A trend is followed only about half a range beyond the fitted rows. A row may have half as many numbers as before: one for every 2 kB of a node's heap.

@@ -9,7 +9,7 @@ SELECT column_name, inputs, warning FROM ac_named.input_columns;
 > kg | 1 | It is numbers but for 'NA', and so is read as text; load it with --null, or select try_cast(kg AS double)
 > reference | 1 | Nearly every key occurs only once, so the model can only memorise them; leave it out, or make it the id
 > depot | 41 | NULL
-> width | 1 | Values such as 1000000000 lie far from all others, and count as 13.59
+> width | 1 | Values such as 1000000000 lie far from all others, and count as 13.6
 > recalled | 1 | It hardly varies, so nothing can be learned from it
 > fee | 1 | It hardly varies, so nothing can be learned from it
 > delay | 2 | NULL
@@ -25,6 +25,19 @@ CREATE MODEL ac_amount WITH (label = 'days') AS SELECT n, n % 47 AS days FROM TA
 SELECT warning FROM ac_amount.input_columns WHERE role = 'label';
 > warning
 > Each of its 47 numbers is a class; add task = 'regression' to predict the amount, or task = 'classification' if each value is a class
+
+-- A later night tells which columns have left their bounds, and is withheld if many labels have.
+CREATE TABLE tolls AS SELECT n % 10 AS km, 0 AS toll, 2e0 * (n % 10) AS cost FROM TABLE(sequence(1, 1000)) t(n);
+> changed: 1000
+-- quiet
+CREATE MODEL ac_later WITH (label = 'cost', task = 'regression', hidden = ARRAY[4]) AS SELECT * FROM tolls;
+INSERT INTO tolls SELECT km, 40, 1e6 + cost FROM tolls;
+> changed: 1000
+-- quiet
+TRAIN MODEL ac_later TO VERSION 2;
+SELECT skipped_rows, unknown_shares, not_published_because FROM system.jobs WHERE model = 'ac_later';
+> skipped_rows | unknown_shares | not_published_because
+> 1000 | {toll=0.5} | The job skipped 50.0% of the labelled rows, whose label lies far beyond all that the model was created with; mend their labels, or create the model again to learn the new range, or raise max_skipped_share
 
 -- Masking follows the seed and an example's place, so the weights do not depend on the nodes or on how the iterations are divided.
 CREATE VIEW keyed AS

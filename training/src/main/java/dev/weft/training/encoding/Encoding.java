@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 120 bytes
+ * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 80 bytes
  * for each input, so it belongs in a file rather than in the catalog.
  *
  * @param rows how many rows it was fitted to

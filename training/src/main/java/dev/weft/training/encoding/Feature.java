@@ -1,11 +1,15 @@
 package dev.weft.training.encoding;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,14 +75,31 @@ public sealed interface Feature {
             return new Scaling(value, 1, value, value, value);
         }
 
-        @JsonCreator
+        /** Leaves out what goes without saying, since an encoding may have hundreds of thousands of these. */
+        @JsonValue
+        Map<String, Double> fields() {
+            Map<String, Double> fields = new LinkedHashMap<>();
+            fields.put("mean", mean);
+            fields.put("scale", scale);
+            if (fill != mean) {
+                fields.put("fill", fill);
+            }
+            if (low > -Double.MAX_VALUE || high < Double.MAX_VALUE) {
+                fields.put("low", low);
+                fields.put("high", high);
+            }
+            return fields;
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
         static Scaling stored(
                 @JsonProperty("mean") double mean,
                 @JsonProperty("scale") double scale,
-                @JsonProperty("fill") double fill,
+                @JsonProperty("fill") Optional<Double> fill,
                 @JsonProperty("low") Optional<Double> low,
                 @JsonProperty("high") Optional<Double> high) {
-            return new Scaling(mean, scale, fill, low.orElse(-Double.MAX_VALUE), high.orElse(Double.MAX_VALUE));
+            return new Scaling(
+                    mean, scale, fill.orElse(mean), low.orElse(-Double.MAX_VALUE), high.orElse(Double.MAX_VALUE));
         }
 
         public float apply(double value) {
@@ -126,6 +147,7 @@ public sealed interface Feature {
             implements Feature {
         public Moment {
             waves = Objects.requireNonNullElse(waves, Collections.nCopies(2 * cycles.size(), Scaling.NONE));
+            checkArgument(waves.size() == 2 * cycles.size(), "%s needs two waves for each cycle", column);
         }
 
         /** The position of the first sine. */
@@ -160,6 +182,10 @@ public sealed interface Feature {
     record Vector(String column, List<Scaling> elements, List<Integer> flagged) implements Feature {
         public Vector {
             flagged = Objects.requireNonNullElse(flagged, List.of());
+            checkArgument(
+                    flagged.stream().allMatch(element -> element >= 0 && element < elements.size()),
+                    "%s flags an element that it lacks",
+                    column);
         }
 
         @Override
@@ -210,6 +236,10 @@ public sealed interface Feature {
             implements Feature {
         public Bag {
             weights = Objects.requireNonNullElse(weights, List.of());
+            checkArgument(
+                    weights.isEmpty() || weights.size() == terms.size() + 1,
+                    "%s needs a scaling for each term",
+                    column);
         }
 
         @Override

@@ -43,11 +43,12 @@ public final class FittedTypes {
 
     /** Whether values of the given type can be encoded as they are. A {@code CHAR} comes without its padding, and so is plain text. */
     public static boolean readsAs(String given, String fitted) {
+        if (given.equals(fitted) || given.equals("unknown")) {
+            return true;
+        }
         String ours = family(given);
         String theirs = family(fitted);
-        return given.equals("unknown")
-                || ours.equals(theirs)
-                || ours.replaceAll("\\bchar\\b", "varchar").equals(theirs);
+        return ours.equals(theirs) || ours.replaceAll("\\bchar\\b", "varchar").equals(theirs);
     }
 
     private static String family(String type) {

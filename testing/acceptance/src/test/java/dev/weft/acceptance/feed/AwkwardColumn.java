@@ -29,6 +29,7 @@ record AwkwardColumn(String name, String value, String effect, List<String> unse
             new AwkwardColumn("residue", "($ * 1000 + 0.1e0) - $ * 1000 - 0.1e0", "0", List.of("5"), NONE),
             new AwkwardColumn("once", "IF(i = 5, 1, 0)", "0", List.of("1"), NONE),
             new AwkwardColumn("never", "CAST(NULL AS double)", "0", List.of("20"), NONE),
+            new AwkwardColumn("embedded_never", "CAST(NULL AS bigint)", "0", List.of("7"), NONE),
             new AwkwardColumn("truth", "$ >= 0.5", zigzag(2), NULL, NONE),
             new AwkwardColumn("category", text(10), zigzag(10), List.of("'new'", "NULL"), NONE),
             new AwkwardColumn(

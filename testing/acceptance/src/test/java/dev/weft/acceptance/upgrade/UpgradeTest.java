@@ -77,7 +77,8 @@ final class UpgradeTest {
                                         "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models WHERE model <> 'withheld'"))
                         .as("the latest version of an old model is its first published one")
                         .containsExactly(true);
-                showCreateReproduces(admin, "classifier", 30);
+                showCreateTrains(admin, "classifier", 30);
+                showCreateReproduces(admin, "regression", 20);
                 printsWhatTheOldBuildPrinted(release, admin);
             }
         }
@@ -159,7 +160,10 @@ final class UpgradeTest {
 
     private static String showCreateTrains(Sql sql, String model, int version) {
         String statement = (String) sql.value("SHOW CREATE MODEL " + model);
-        sql.execute(statement.replaceFirst("CREATE MODEL " + model, "$0_again"));
+        // A model that is created again is fitted again, and would mask. The stored one keeps its encoding, which does
+        // not.
+        sql.execute(
+                statement.replaceFirst("(CREATE MODEL %s) WITH \\(".formatted(model), "$1_again WITH (mask_rate = 0,"));
         sql.execute("TRAIN MODEL %s_again TO VERSION %d".formatted(model, version));
         return statement;
     }

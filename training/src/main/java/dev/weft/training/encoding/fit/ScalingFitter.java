@@ -3,6 +3,8 @@ package dev.weft.training.encoding.fit;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 
 /** Decides how the numbers of one column are scaled and bounded. journal/unseen-and-wild-values.md has the reasons. */
 record ScalingFitter(SourceColumn column) {
@@ -54,8 +56,14 @@ record ScalingFitter(SourceColumn column) {
                 mean,
                 scale,
                 mean,
-                tame.min() - margin(under, over, scale) - doubt,
-                tame.max() + margin(over, under, scale) + doubt);
+                rounded(tame.min() - margin(under, over, scale) - doubt, scale, RoundingMode.FLOOR),
+                rounded(tame.max() + margin(over, under, scale) + doubt, scale, RoundingMode.CEILING));
+    }
+
+    /** Keeps a bound's digits down to a hundredth of the scale, so that it is short to store. */
+    private static double rounded(double bound, double scale, RoundingMode outwards) {
+        int digits = 2 - (int) Math.floor(StrictMath.log10(scale));
+        return new BigDecimal(bound).setScale(digits, outwards).doubleValue();
     }
 
     /**

@@ -27,7 +27,7 @@ public final class SourceProfile {
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
     /** The elements of all vectors together. Each has its summary in every thread's profile, and then its place in the encoding. */
-    private static final long ELEMENTS_MAX = Heap.BYTES / 3072;
+    private static final long ELEMENTS_MAX = Heap.BYTES / 2048;
 
     /**
      * @param numbers one for a number, one for each element of a vector, or none before the first value

@@ -187,7 +187,9 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
             case KEYS -> {
                 Feature.Embedded embedded = field.embedded().orElseThrow();
                 boolean hasKeys = SpooledKeys.read(example, embedded.bag(), null);
-                into[offset] = hasKeys && field.chance(draw, offset) >= embedded.nullRate() ? 0 : 1;
+                double chance = field.chance(draw, offset);
+                boolean noKey = chance < field.maskRate() ? chance < embedded.nullRate() : !hasKeys;
+                into[offset] = noKey ? 1 : 0;
             }
             case MOMENT -> {
                 double days = Double.longBitsToDouble(example.getLong());

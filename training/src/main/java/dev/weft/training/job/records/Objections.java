@@ -1,5 +1,6 @@
 package dev.weft.training.job.records;
 
+import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.Standing;
@@ -38,10 +39,15 @@ final class Objections {
         Optional<Double> limit = model.options().publishing().skippedShareMax();
         double unknown = (double) counts.unknownLabels() / Math.max(1, counts.rows() - counts.unlabelled());
         if (unknown > limit.orElse(UNKNOWN_LABELS_MAX)) {
+            boolean amounts = model.options().task() == Task.REGRESSION;
             return Optional.of(String.format(
                     Locale.ROOT,
-                    "The job skipped %.1f%% of the labelled rows, whose class the model lacks; mend their labels, or create the model again to learn the new classes, or raise max_skipped_share",
-                    100 * unknown));
+                    "The job skipped %.1f%% of the labelled rows, %s; mend their labels, or create the model again to learn the new %s, or raise max_skipped_share",
+                    100 * unknown,
+                    amounts
+                            ? "whose label lies far beyond all that the model was created with"
+                            : "whose class the model lacks",
+                    amounts ? "range" : "classes"));
         }
         double unlabelled = counts.shareOf(counts.unlabelled());
         double usual = Math.max(

@@ -46,8 +46,8 @@ import java.util.stream.IntStream;
 
 /** Makes a safetensors file version 0 of a model that has no version yet. */
 record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.Claim memory) {
-    /** An encoding has twelve tokens for each input, so this is 170,000 inputs with the smallest heap. */
-    private static final long ENCODING_TOKENS_MAX = Heap.BYTES / 256;
+    /** An encoding has ten tokens for each input, so this is a quarter of a million inputs with the smallest heap. */
+    private static final long ENCODING_TOKENS_MAX = Heap.BYTES / 200;
 
     Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
         ModelChanges.requireUntrained(pin.snapshot(), before);
