@@ -21,8 +21,8 @@ import java.util.function.Function;
 
 /**
  * Keeps the held-out rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
- * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Numbered copies
- * have ranks of their own; other identical rows are kept once, with a count. The values wait in a temporary file.
+ * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Copies are
+ * numbered, and so have ranks of their own. The values wait in a temporary file.
  */
 final class HoldoutCollector implements ScanCollector {
     /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
