@@ -1,14 +1,21 @@
 package dev.weft.training.version;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Optional;
 
 /**
- * What is known of a version's fitness for production. It goes with the content, into restores and clones.
+ * What is known of a version's fitness for production. It goes with the content, into restores and clones. A checkpoint
+ * has nothing to say, and takes no room in the catalog for that.
  *
  * @param unlabelledShare of its job's source. Once the version is published, that many NULL labels count as usual
  * @param decline by what share its held-out loss exceeds the best of the published versions that led up to it
  */
-public record Standing(Optional<Flaw> flaw, float unlabelledShare, float decline) {
+public record Standing(
+        @JsonInclude(NON_DEFAULT) Optional<Flaw> flaw,
+        @JsonInclude(NON_DEFAULT) float unlabelledShare,
+        @JsonInclude(NON_DEFAULT) float decline) {
     public static final Standing NONE = new Standing(Optional.empty(), 0, 0);
 
     /** What makes a version unfit, whatever it would replace. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** What a model takes of the catalog. A job's commits are never refused, so the room for them is counted from its start. */
 public final class ModelFootprint {
     /** More than the record of one version takes, with its key. */
-    private static final int VERSION_BYTES = 900;
+    static final int VERSION_BYTES = 800;
 
     /** Every write that grows the catalog asks for these, and snapshots share a job's recipe until its record changes. */
     private static final LoadingCache<TrainingRecipe, Integer> RECIPE_BYTES = CacheBuilder.newBuilder()

@@ -1,0 +1,47 @@
+package dev.weft.training.job.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.Standing;
+import dev.weft.training.version.Version;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+final class ModelFootprintTest {
+    private static final int KEY_AND_ROOTS_BYTES = 170;
+
+    @Test
+    void aCheckpointTakesNoMoreThanItsJobWasCharged() {
+        var file = new FileRef(new FileId(1L << 40, Long.MAX_VALUE), 1000, 1 << 20, Integer.MAX_VALUE, true);
+        var checkpoint = new Version(
+                1_000_000,
+                Instant.ofEpochSecond(1_800_000_000, 123_456_789),
+                "0123456789abcdef",
+                2,
+                72_000_000_000L,
+                Optional.of(1 / 3f),
+                1L << 40,
+                file,
+                Optional.of(new HoldoutTrend(1_000_000, 1 / 3f, 1_000_000, 1 / 3f, 10, false)),
+                Optional.of(1 / 3.0),
+                Optional.of(new Version.HeldOut(file, Optional.of(1 / 3f))),
+                Optional.empty(),
+                false,
+                Standing.NONE);
+        String json = Json.write(checkpoint);
+
+        assertThat(Json.read(json, Version.class)).isEqualTo(checkpoint);
+        assertThat(json.length() + KEY_AND_ROOTS_BYTES).isLessThanOrEqualTo(ModelFootprint.VERSION_BYTES);
+    }
+
+    /** The smallest heap lets a user own 8 MiB of the catalog. */
+    @Test
+    void theMostCheckpointsThatAModelMayKeepFitTheSmallestGateway() {
+        assertThat(10_000L * ModelFootprint.VERSION_BYTES).isLessThan(8 << 20);
+    }
+}
