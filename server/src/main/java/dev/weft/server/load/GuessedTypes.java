@@ -47,8 +47,8 @@ final class GuessedTypes {
         return order;
     }
 
-    boolean isAllText() {
-        return types.values().stream().allMatch(TEXT::equals);
+    boolean isText(String column) {
+        return TEXT.equals(types.get(column));
     }
 
     List<String> notes() {

@@ -159,7 +159,8 @@ final class TextFiles implements InputFiles {
         if (!(firstCutter instanceof CsvCutter csv) || options.header || !options.columns.isEmpty()) {
             return Optional.empty();
         }
-        if (!guessed.isAllText() && csv.header().stream().map(Slices::utf8Slice).noneMatch(TypeGuess::looksLikeValue)) {
+        if (columns.stream().anyMatch(name -> !guessed.isText(name) && !isUnnamed(name))
+                && csv.header().stream().map(Slices::utf8Slice).noneMatch(TypeGuess::looksLikeValue)) {
             return Optional.empty();
         }
         return Optional.of(

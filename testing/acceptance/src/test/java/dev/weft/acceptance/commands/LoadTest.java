@@ -186,6 +186,15 @@ final class LoadTest {
                         .orThrow()
                         .out())
                 .endsWith("Columns: name varchar, age bigint\n");
+        List<String> headless =
+                List.of("1,2\n3,4\n", "Ann,31\nBob,40\n", "Ann,,red\nBob,3,blue\n", "x,2026-01-01\ny,2026-01-02\n");
+        for (int file = 0; file < headless.size(); file++) {
+            assertThat(load("headless" + file, write("headless.csv", headless.get(file)))
+                            .orThrow()
+                            .out())
+                    .as(headless.get(file))
+                    .contains("The first line was taken for the header");
+        }
     }
 
     @Test
