@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 500, 472 are fixed and 28 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 527, 501 are fixed and 26 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -144,6 +144,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
+| WRONG | [A `WITH` query or a view that a statement used twice had two results](query-used-twice-had-two-results.md) |  | fixed |
+| CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
@@ -218,6 +220,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [Replacing a model took away its tagged versions, grants and schedule without a word](replacing-a-model-dropped-its-tags.md) |  | fixed |
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
 | WRONG | [`clip_norm` left out a dense table if another of its family had a row for each key](dense-table-was-left-out-of-the-clipped-norm.md) |  | fixed |
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
@@ -252,6 +255,22 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`TRANSFORM` was computed in the types of the scored input](transform-used-the-types-of-the-input.md) | F4, F6 | fixed |
 | WRONG | [Different vectors that shared a hash were taken for copies of one row](vectors-that-shared-a-hash-were-merged.md) | F1 | fixed |
 | WRONG | [A client in another zone got other scores without a word if `TRY_CAST`, `JSON_VALUE` or an aggregate's lambda read the zone](zone-was-read-unseen-inside-calls.md) |  | fixed |
+| WRONG | [The AUC ignored the rows' weights](auc-ignored-weights.md) |  | fixed |
+| WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |
+| WRONG | [A column that was constant in training had a random effect later](constant-column-had-a-random-effect.md) |  | fixed |
+| WRONG | [Copies of a row were fed together, so a large source of repeated rows trained a bad model](copies-of-a-row-were-fed-together.md) |  | fixed |
+| WRONG | [A model of embedded keys alone learned nothing](keys-alone-learned-nothing.md) |  | fixed |
+| WRONG | [That a number was NULL could not be learned](null-number-could-not-be-learned.md) |  | fixed |
+| WRONG | [Numbers became keys or classes in silence](numbers-became-keys-or-classes-in-silence.md) |  | fixed |
+| WRONG | [The numbers in a map were not scaled](numbers-in-maps-were-not-scaled.md) |  | fixed |
+| WRONG | [ONNX lost a label's digits, and did not know padded text](onnx-lost-digits-and-padded-text.md) |  | fixed |
+| WRONG | [Scoring took another type, and encoded it differently](scoring-encoded-another-type-differently.md) |  | fixed |
+| WRONG | [A job skipped a third of its rows, said nothing, and was published](skipped-rows-went-untold.md) |  | fixed |
+| WRONG | [Nights that were each a little worse were all published](small-declines-added-up.md) |  | fixed |
+| WRONG | [An unseen category or a first NULL had a random effect](unseen-category-had-a-random-effect.md) |  | fixed |
+| WRONG | [Stopping a first job published its random initial weights](untrained-weights-were-published.md) |  | fixed |
+| WRONG | [One wild value gave a wild prediction, or spoiled its column](wild-value-gave-a-wild-prediction.md) |  | fixed |
+| WRONG | [Scoring and export without a tag used a version that had just been withheld](withheld-version-was-scored.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
 | PROMISE | [`training_batch` refuses the iterations that follow the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | **open** |
@@ -335,7 +354,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A bloom filter hid the rows of a widened column, and -0.0](bloom-filter-hid-rows.md) |  | fixed |
 | WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
 | WRONG | [A listing of many attached tables' columns left out one that could not be read, without an error](columns-of-a-schema-leave-out-an-unreadable-table.md) |  | fixed |
-| WRONG | [A load of CSV into a new table cannot always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | **open** |
+| WRONG | [A load of CSV into a new table cannot always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | fixed |
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
 | WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
@@ -363,6 +382,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A row was read as NULL once the fields in its file were dropped](row-without-its-stored-fields-was-read-as-null.md) |  | fixed |
 | WRONG | [Two MERGEs inserted one key into two partitions of an Iceberg table](two-merges-inserted-one-key-into-two-partitions.md) |  | fixed |
 | WRONG | [`weft unload` took a gateway that was being stopped for the end of its rows](unload-took-a-stopping-gateway-for-the-end.md) |  | fixed |
+| WRONG | [Codes that look like numbers became other values](codes-were-loaded-as-numbers.md) |  | fixed |
+| WRONG | [One NA made a column of numbers text](numbers-with-na-became-text.md) |  | fixed |
+| WRONG | [A Parquet column whose meaning is in the footer's notes was misread](parquet-meant-more-than-its-types.md) |  | fixed |
+| WRONG | [Two stray quotes joined the rows between them](stray-quotes-joined-rows.md) |  | fixed |
+| WRONG | [A point between thousands was read as a decimal point](thousands-points-became-fractions.md) |  | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | HOLE | [An unload or an export over a file with an access control list opened it to the file's group](replaced-file-lost-its-access-control-list.md) |  | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
@@ -394,6 +418,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [weft unload wrote a row of CSV that weft load refused as a repeated header](unloaded-row-looked-like-a-header.md) |  | fixed |
 | PROMISE | [One view of another engine in an attached service failed every listing of columns](view-of-spark-failed-every-listing.md) |  | fixed |
 | PROMISE | [A widened Iceberg column could not be filtered](widened-iceberg-column-could-not-be-filtered.md) |  | fixed |
+| PROMISE | [Sound Parquet files were refused, some as damaged or with a Java error](ordinary-parquet-was-refused.md) |  | fixed |
+| PROMISE | [CSV as spreadsheets and Spark save it was refused or got other columns](saved-csv-was-refused.md) |  | fixed |
+| PROMISE | [An unload to Parquet dropped time zones without a word](unload-lost-time-zones-silently.md) |  | fixed |
 
 ## Security
 
@@ -423,7 +450,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |
 | HOLE | [A revoked owner read his model's keys in an old transaction, once he had replaced the model](revoked-owner-read-keys-in-an-old-transaction.md) |  | fixed |
-| HOLE | [A revoked owner can see his model's inputs and keys again by training it on other rows](revoked-owner-reads-keys-after-one-more-run.md) |  | **open** |
+| HOLE | [A revoked owner can see his model's inputs and keys again by training it on other rows](revoked-owner-reads-keys-after-one-more-run.md) |  | fixed |
 | HOLE | [A link that was swapped in while a node made a folder could get an empty folder made outside the catalog](swapped-link-gets-an-empty-folder.md) |  | fixed |
 | HOLE | [An open transaction kept rights that had been revoked](transaction-kept-revoked-rights.md) |  | fixed |
 | HOLE | [Whoever sent the id of another user's transaction had that user's rights in Weft's own listings](transaction-lent-its-users-rights.md) |  | fixed |
