@@ -55,6 +55,9 @@ The bounds lie as far beyond the range as its end lies from the mean. The first 
 16 deviations where the label was the column's logarithm. A long tail now gets half. Counting an absurd value as NULL would be calmer still, but would score the
 largest amount ever seen as an average one.
 
+Our first limits did harm, which a second look found. With ten rows as the least to learn from, a flag in eight rows that decided the label was dropped. With up to
+nine wild labels, six honest large orders were skipped. And a value in half the rows was taken for a code. The limits are now five rows, three labels and a quarter.
+
 ## Against scikit-learn
 
 Each kind of column alone, beside `MLPRegressor` of the same shape on standardised and one-hot inputs, and `HistGradientBoostingRegressor`:

@@ -5,7 +5,7 @@ final class Rarity {
     /** What fewer than one row in this many has is rare, in a source of any size. */
     private static final int RARE_IS_ONE_IN = 100_000;
 
-    private static final int ROWS_MIN = 10;
+    private static final int ROWS_MIN = 5;
 
     /** In a small source, what more than one row in this many has is met in every batch, however few those rows are. */
     private static final int USUAL_IS_ONE_IN = 100;

@@ -20,7 +20,9 @@ record TameNumbers(NumberSummary all, int below, int above) {
     /** So many numbers are a few, or one in a thousand if that is more, but never over one in twenty. */
     private static final int FEW = 9;
 
-    /** A single value that lies this many ranges away is a code, such as 999999, however many rows have it. */
+    private static final int FEW_LABELS = 3;
+
+    /** A single value that lies this many ranges away is a code, such as 999999, if at most a quarter of the rows have it. */
     private static final double CODE_GAP_IN_RANGES = 100;
 
     private static final int VALUES_BESIDE_A_CODE_MIN = 3;
@@ -57,12 +59,12 @@ record TameNumbers(NumberSummary all, int below, int above) {
             return true;
         }
         double gap = tail.value(values - 1) - tail.value(values);
-        long few = Math.min(all.count() / 20, Math.max(FEW, all.count() / 1000));
+        // Several large labels may well be honest, so only those too scarce to learn from are wild.
+        long few = caution == LABEL_CAUTION
+                ? Math.min(all.count() / 20, Math.max(FEW_LABELS, all.count() / 100_000))
+                : Math.min(all.count() / 20, Math.max(FEW, all.count() / 1000));
         return (gap > caution * tameGap(tail, values) && tail.countAbove(values) <= few)
-                || (mayBeCode
-                        && values == 1
-                        && gap > CODE_GAP_IN_RANGES * range()
-                        && Rarity.isUsual(count(), all.count()));
+                || (mayBeCode && values == 1 && gap > CODE_GAP_IN_RANGES * range() && tail.count(0) <= all.count() / 4);
     }
 
     private double tameGap(Tail tail, int place) {

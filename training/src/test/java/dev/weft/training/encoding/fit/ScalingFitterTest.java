@@ -33,8 +33,16 @@ final class ScalingFitterTest {
     }
 
     @Test
-    void aCodeForMissingIsWildHoweverOftenItOccurs() {
+    void aCodeForMissingIsWildEvenInManyRows() {
         assertThat(fit(row -> row % 5 == 0 ? 999_999 : row % 101).scale()).isCloseTo(29.1, within(0.2));
+    }
+
+    @Test
+    void honestMinoritiesAreKept() {
+        assertThat(fit(row -> row % 2 == 0 ? 1000 : row % 5).covers(1000)).isTrue();
+        assertThat(fit(row -> row < 8 ? 1 : 0).isConstant()).isFalse();
+        Scaling label = DOUBLES.ofLabel(summary(ROWS, row -> row < 6 ? 2e5 + row : row % 100));
+        assertThat(label.covers(2e5)).isTrue();
     }
 
     @Test
