@@ -14,6 +14,9 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | **[The executor](executor.md)** | Why each node derives its own tasks, and runs them without a timetable |
 | **[Commits and recovery](commits-and-recovery.md)** | One cure for every fault |
 | [The feed](feed.md) | How a uniform, repeatable sample is drawn from the tables |
+| [Dealing copies](dealing-copies.md) | How batches stay uniform when rows repeat |
+| [Unseen and wild values](unseen-and-wild-values.md) | What a model does with what training never saw |
+| [Equal bits within a release](equal-bits-within-a-release.md) | What an upgrade keeps, and which code that let go |
 | [A sparse spool](sparse-spool.md) | How the sample stays as small as its rows, and why one scan serves every pass |
 | [Large joins in slices](source-slices.md) | How a source is read when its joins are far larger than memory |
 | [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
@@ -44,6 +47,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
 | [Mending Trino](mending-trino.md) | Why its wrong answers are cured method by method, and what a comparison with DuckDB found |
+| [One result](one-result.md) | How the uses of a `WITH` query or a view come to agree |
 | [Stopping queries](stopping-queries.md) | A checkpoint in every loop of the engine, put there as its classes are loaded |
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
@@ -77,6 +81,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |
 | [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
+| [Static checks](static-checks.md) | Error Prone and the others, for new files only |
 | [Plain code](plain-code.md) | How the renaming was kept from changing any stored byte, and which pages the tests read |
 | [A newcomer's trials](newcomer-trials.md) | Where someone new to the code and the product stumbled, and what was mended |
 | [Runs on one machine](runs-on-one-machine.md) and [on real machines](runs-on-real-machines.md), and [their files](runs/README.md) | Every run of the benchmarks |

@@ -36,6 +36,21 @@ An audit of everything stored or sent found a number on nearly all of it, and th
 - Most catalog records have no number of their own. The first byte of each log entry stands for them all.
 - Segments of the loss history had none, and gained a column. The number of the manifest that names them rose to 2.
 
+## One migration
+
+Up to format 2 nothing was ever rewritten. Each old form lived on as a branch in the reader, and the repair of split schemas polled the catalog every second for ever, since a restore could bring more.
+Format 3 needed real changes: running jobs end, models get the list of tables that fed them, and stored losses must not be compared with weighted ones.
+
+| Option | Verdict |
+|---|---|
+| Each reader takes every old form | What we had. No branch can ever be deleted |
+| The leader migrates in the background, while the cluster serves | Every reader must again know both forms meanwhile, and a driver could resume an old job before its step ends it |
+| Rewrite the catalog's files offline, on each gateway | Three logs would have to come out alike, outside Raft |
+| **Pure steps, committed before a gateway starts its store and SQL** | Built. Nothing else writes users' records then, so a step needs no conditions. Each piece also rewrites `cluster/format`, which orders gateways that migrate at once |
+
+Because the steps are pure, a restore runs the same ones on an old backup's records in memory, and the cluster never holds an old record. The price is that a step cannot read a file. So Iceberg tables are [adopted when first named](iceberg-pointers.md),
+and not by a step. A new cluster pays one commit at its first start. The others were weighed on paper only.
+
 ## Monitoring and configuration
 
 All five ports of a node were taken, so the metrics are on the first, in a filter ahead of the one that asks for passwords. The price
