@@ -51,6 +51,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Stopping queries](stopping-queries.md) | A checkpoint in every loop of the engine, put there as its classes are loaded |
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
+| [Iceberg's pointers](iceberg-pointers.md) | Why the catalog decides a commit to a folder, which only shows it |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
@@ -60,12 +61,15 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | The cluster | |
 |---|---|
 | [Consensus](consensus.md) | Ratis, and a gateway that may have forgotten its votes |
+| [Witnesses](witnesses.md) | How workers vote while a gateway is absent, and what that cannot cure |
 | [Recovering the catalog](recovering-the-catalog.md) | Going on after most gateways are lost, under running workers |
 | [Calls and heartbeats](calls-and-heartbeats.md) | How nodes talk, and know who is up |
 | [TLS between nodes](tls-links.md) | What replaced our own records, and what it costs |
 | [Nodes that are up and cannot work](troubled-nodes.md) | Full disks, stuck threads, and jobs that stand still |
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
+| [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
+| [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
 | [Backups and formats](backups-and-formats.md) | A backup without a pause; what a release refuses to read |
 | [The console and model files](console-and-model-files.md) | A console that is only a client; export and import |
