@@ -2,6 +2,8 @@ package dev.weft.cluster;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.raft.CatalogPreview;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.raft.RecoveryAnswer;
 import dev.weft.cluster.rpc.Address;
@@ -13,6 +15,7 @@ import dev.weft.cluster.rpc.SocketRpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -21,6 +24,27 @@ public final class CatalogRecovery {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private CatalogRecovery() {}
+
+    /**
+     * The catalog with which {@link #force} would go on, or nothing if no gateway waits. Each waiting gateway first settles
+     * on the best catalog that it has, but none goes on.
+     *
+     * @throws ClusterException if that catalog cannot be fetched
+     */
+    public static Optional<Snapshot> preview(List<Address> gateways, Secret secret, boolean encrypt) {
+        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
+            Map<Address, String> failures = new ConcurrentHashMap<>();
+            tell(
+                    gateways,
+                    failures,
+                    gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, false, TIMEOUT));
+            return CatalogPreview.newestOf(tell(
+                            gateways,
+                            failures,
+                            gateway -> rpc.call(Peer.at(gateway), CatalogPreview.STANDING, null, TIMEOUT)))
+                    .map(newest -> CatalogPreview.fetch(rpc, newest));
+        }
+    }
 
     /**
      * Tells the waiting gateways to go on with the newest catalog that any of those running holds. A majority must be
@@ -35,7 +59,7 @@ public final class CatalogRecovery {
             Map<Address, String> obstacles = tell(
                     gateways,
                     failures,
-                    gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, null, TIMEOUT));
+                    gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, true, TIMEOUT));
             Map<Address, RecoveryAnswer> answers =
                     tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.RECOVER, null, TIMEOUT));
             boolean changed = answers.values().stream().anyMatch(RecoveryAnswer::changed);

@@ -11,6 +11,7 @@ import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** This process as a member of a cluster: the way to its catalog, its membership and its calls to other nodes. */
@@ -27,7 +28,12 @@ public interface ClusterNode extends AutoCloseable {
 
     /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
     static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
-        return new NetworkNode(settings, gatewayLinks);
+        return new NetworkNode(settings, gatewayLinks, _ -> {});
+    }
+
+    /** @param early adds the endpoints that must answer even while the node waits for the gateways */
+    static ClusterNode startServing(NodeSettings settings, Consumer<Rpc> early) {
+        return new NetworkNode(settings, UnaryOperator.identity(), early);
     }
 
     String clusterId();

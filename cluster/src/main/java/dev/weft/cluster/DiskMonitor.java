@@ -6,12 +6,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DiskReserve;
+import dev.weft.cluster.base.DiskRoom;
 import dev.weft.cluster.membership.NodeTrouble;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -58,7 +58,9 @@ public final class DiskMonitor implements AutoCloseable {
     private Optional<NodeTrouble> probe() {
         try {
             long needed = DiskReserve.BYTES + (found.equals(Optional.of(NodeTrouble.DISK_FULL)) ? MARGIN_BYTES : 0);
-            if (Files.getFileStore(directory).getUsableSpace() < needed) {
+            // Kept files give way here for the writers that do not ask: the catalog's log, the other logs, other
+            // programs.
+            if (DiskRoom.under(directory).make(DiskReserve.BYTES + MARGIN_BYTES) < needed) {
                 return Optional.of(NodeTrouble.DISK_FULL);
             }
             try (FileChannel file = FileChannel.open(directory.resolve("disk-probe"), CREATE, WRITE)) {

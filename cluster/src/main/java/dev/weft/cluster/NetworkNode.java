@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A real node: the parts of this module, wired to sockets and a disk. */
@@ -52,7 +53,7 @@ final class NetworkNode implements ClusterNode {
     private final Catalog catalog;
     private final CatalogMembership membership;
 
-    NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
+    NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks, Consumer<Rpc> early) {
         this.settings = settings;
         this.location = NodeLocation.of(settings);
         try {
@@ -64,6 +65,7 @@ final class NetworkNode implements ClusterNode {
             handshake = new Handshake(settings.secret(), identity.nodeId(), settings.encrypt());
             rpc = new SocketRpc(handshake, Address::rpcPort);
             parts.register(rpc::close);
+            early.accept(rpc);
             rpc.listen(
                     location.listenOn(location.address().rpcPort()),
                     Thread.ofVirtual().name("rpc-", 0).factory());

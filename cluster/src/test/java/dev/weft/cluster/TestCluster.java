@@ -89,7 +89,7 @@ public final class TestCluster implements AutoCloseable {
             CompletableFuture<ClusterNode> node = new CompletableFuture<>();
             Thread thread = Thread.ofPlatform().start(() -> {
                 try {
-                    node.complete(new NetworkNode(settings, links -> new CuttableLinks(number, links)));
+                    node.complete(ClusterNode.start(settings, links -> new CuttableLinks(number, links)));
                 } catch (RuntimeException e) {
                     node.completeExceptionally(e);
                 }
@@ -211,7 +211,7 @@ public final class TestCluster implements AutoCloseable {
     /** Asks with the first half of {@code weft recover}, which changes nothing on a gateway that has no log. */
     String whyEmptyGatewayWaits(int number) {
         try (var rpc = new SocketRpc(new Handshake(SECRET, "operator", true), Address::raftPort)) {
-            return String.valueOf(rpc.call(Peer.at(address(number)), RaftCatalog.PREPARE_RECOVERY, null, PATIENCE));
+            return String.valueOf(rpc.call(Peer.at(address(number)), RaftCatalog.PREPARE_RECOVERY, false, PATIENCE));
         } catch (ClusterException e) {
             return e.getMessage();
         }

@@ -9,17 +9,23 @@ import java.util.OptionalLong;
  * @param minCopies the write fails rather than make fewer. Only a cluster with fewer machines than {@code copies} up
  *     ever makes fewer than {@code copies}, and it makes the rest when it can
  * @param key if absent, the file goes to the writer's own copy group
+ * @param kept whether the copies stay for the time of retention once nothing needs the file, while there is room
  */
-public record CopyPlacement(int copies, int minCopies, OptionalLong key) {
+public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean kept) {
     public CopyPlacement {
         if (minCopies < 1 || copies < minCopies) {
             throw new IllegalArgumentException("Cannot keep " + copies + " copies, and at least " + minCopies);
         }
     }
 
+    /** The placement of a file that is deleted as soon as nothing needs it. */
+    public CopyPlacement(int copies, int minCopies, OptionalLong key) {
+        this(copies, minCopies, key, false);
+    }
+
     /** The placement of table files: three copies, and never fewer than two unless the cluster has only one machine. */
     public static CopyPlacement table() {
-        return upTo(3);
+        return new CopyPlacement(3, 1, OptionalLong.empty(), true);
     }
 
     /** As many copies as asked for or as there are machines up, but never just one if the cluster has two machines. */
@@ -43,6 +49,6 @@ public record CopyPlacement(int copies, int minCopies, OptionalLong key) {
 
     /** Files with equal keys go to the same nodes, whoever writes them, while those nodes are up. */
     public CopyPlacement byKey(long key) {
-        return new CopyPlacement(copies, minCopies, OptionalLong.of(key));
+        return new CopyPlacement(copies, minCopies, OptionalLong.of(key), kept);
     }
 }

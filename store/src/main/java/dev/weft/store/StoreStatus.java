@@ -27,6 +27,9 @@ public record StoreStatus(
             long lostFiles,
             Optional<String> waitsFor) {}
 
-    /** @param files all copies on the node's disk, committed or not */
-    public record Node(String id, long files, long bytes, long freeBytes, long missingCopies) {}
+    /**
+     * @param files all copies on the node's disk, committed or not, but for those that are merely kept
+     * @param keptBytes of the copies that are no longer needed. They count among the free bytes
+     */
+    public record Node(String id, long files, long bytes, long freeBytes, long keptBytes, long missingCopies) {}
 }

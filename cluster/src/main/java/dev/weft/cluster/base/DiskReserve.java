@@ -1,7 +1,6 @@
 package dev.weft.cluster.base;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -18,20 +17,28 @@ public final class DiskReserve {
     /** So much may be written between two looks at the disk. */
     private static final long BYTES_PER_LOOK = 2 << 20;
 
-    /** Tells how many bytes of a disk are free. */
-    public interface Gauge {
-        long freeBytes() throws IOException;
+    /** Finds the disk. That is put off until the first write, before which its directory need not exist. */
+    private interface Lookup {
+        DiskRoom room() throws IOException;
     }
 
-    private final Gauge disk;
+    private final Lookup disk;
     private long allowedBytes;
 
-    public DiskReserve(Gauge disk) {
-        this.disk = disk;
+    public DiskReserve(DiskRoom.Gauge disk) {
+        this(new DiskRoom(disk));
+    }
+
+    DiskReserve(DiskRoom room) {
+        this.disk = () -> room;
+    }
+
+    private DiskReserve(Path directory) {
+        this.disk = () -> DiskRoom.under(directory);
     }
 
     public static DiskReserve under(Path directory) {
-        return new DiskReserve(() -> Files.getFileStore(directory).getUsableSpace());
+        return new DiskReserve(directory);
     }
 
     /**
@@ -42,8 +49,9 @@ public final class DiskReserve {
      */
     public synchronized void admitScratch(long bytes, long heldBytes) throws IOException {
         if (bytes > allowedBytes) {
-            long left = disk.freeBytes() - bytes - BYTES_PER_LOOK;
-            if (left < BYTES + HEADROOM_BYTES + (heldBytes + bytes) / 4) {
+            DiskRoom room = disk.room();
+            long needed = BYTES + HEADROOM_BYTES + bytes + BYTES_PER_LOOK;
+            if (room.freeBytes() < needed + (heldBytes + bytes) / 4 || room.make(needed) < needed) {
                 throw new DiskFullException();
             }
             allowedBytes = bytes + BYTES_PER_LOOK;

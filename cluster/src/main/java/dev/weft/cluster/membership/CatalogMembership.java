@@ -153,8 +153,12 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
-    public void setState(String id, Member.State state) {
-        catalog.update(snapshot -> MembershipRules.setState(snapshot, id, state));
+    public void setState(String id, Member.State state, Consumer<Snapshot> check) {
+        catalog.update(snapshot -> {
+            Transaction change = MembershipRules.setState(snapshot, id, state);
+            check.accept(snapshot);
+            return change;
+        });
     }
 
     @Override

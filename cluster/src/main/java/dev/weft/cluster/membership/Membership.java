@@ -67,7 +67,12 @@ public interface Membership {
     void probeMajority(Snapshot snapshot);
 
     /** Marks a member as draining, or as active again. */
-    void setState(String id, Member.State state);
+    default void setState(String id, Member.State state) {
+        setState(id, state, _ -> {});
+    }
+
+    /** @param check may throw to refuse the change. It sees the members as they are when the change commits */
+    void setState(String id, Member.State state, Consumer<Snapshot> check);
 
     /** Forgets a member for good, and with it any files it still holds. This needs a majority of all members. */
     default void remove(String id) {

@@ -64,10 +64,11 @@ public final class MembershipRules {
                 .isPresent();
     }
 
+    /** Commits only if no member has changed, so that two drains cannot each count on the other's node. */
     static Transaction setState(Snapshot snapshot, String id, Member.State state) {
         Member member = require(snapshot, id);
         return Transaction.on(snapshot)
-                .requireUnchanged(Member.key(id))
+                .requireUnchangedUnder(Member.PREFIX)
                 .put(Member.key(id), member.withState(state))
                 .build();
     }

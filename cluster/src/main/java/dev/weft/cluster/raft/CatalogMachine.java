@@ -76,6 +76,12 @@ final class CatalogMachine extends BaseStateMachine {
         return Message.valueOf(ByteString.copyFrom(new byte[] {FORMAT}).concat(ByteString.copyFrom(transaction)));
     }
 
+    static Transaction transactionIn(LogEntryProto entry) {
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        checkFormat(data.byteAt(0));
+        return Json.read(data.substring(1).toByteArray(), Transaction.class);
+    }
+
     static void checkFormat(int format) {
         UnknownFormat.check("The catalog", format, FORMAT);
     }
@@ -130,9 +136,7 @@ final class CatalogMachine extends BaseStateMachine {
         if (!mayConfirm(entry.getTerm(), entry.getIndex())) {
             return CompletableFuture.failedFuture(new IOException("The replica has stopped"));
         }
-        ByteString data = entry.getStateMachineLogEntry().getLogData();
-        checkFormat(data.byteAt(0));
-        Transaction transaction = Json.read(data.substring(1).toByteArray(), Transaction.class);
+        Transaction transaction = transactionIn(entry);
         try {
             state.enter(entry.getTerm());
             String outcome = Json.write(state.apply(transaction).orElse(null));

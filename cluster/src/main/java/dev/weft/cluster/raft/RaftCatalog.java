@@ -58,8 +58,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     public static final String CLUSTER_KEY = "cluster/id";
 
     /** The operator's two commands to a waiting gateway. All gateways get the first before any gets the second. */
-    public static final Endpoint<Void, String> PREPARE_RECOVERY =
-            new Endpoint<>("raft.prepare-recovery", Void.class, String.class);
+    public static final Endpoint<Boolean, String> PREPARE_RECOVERY =
+            new Endpoint<>("raft.prepare-recovery", Boolean.class, String.class);
 
     public static final Endpoint<Void, RecoveryAnswer> RECOVER =
             new Endpoint<>("raft.recover", Void.class, RecoveryAnswer.class);
@@ -138,7 +138,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         .orElse(null)));
         rpc.handle(Witness.TESTIFY, this::hear);
         rpc.handle(ADMIT, this::admit);
-        rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));
+        rpc.handle(
+                PREPARE_RECOVERY, agreed -> supervisor.prepareRecovery(agreed).orElse(null));
+        CatalogPreview.serve(
+                rpc,
+                this::replica,
+                () -> supervisor.whyNotAnswering().isPresent()
+                        || Timeline.doubtIn(latest()).isPresent());
         rpc.handle(RECOVER, _ -> supervisor.recover(Timeline.doubtIn(latest())));
     }
 

@@ -672,6 +672,11 @@ final class Replica implements AutoCloseable {
                 .max(image().map(ImageFile::position).orElse(LogPosition.NONE));
     }
 
+    LogEntryProto entryAt(long index) throws IOException {
+        return Optional.ofNullable(raftLog.get(index))
+                .orElseThrow(() -> new ClusterException("This gateway's log has changed meanwhile"));
+    }
+
     /** The server may close at any moment, after a disk error or because the node is stopping. */
     private <T> T readLog(Function<RaftLog, T> reader) {
         try {

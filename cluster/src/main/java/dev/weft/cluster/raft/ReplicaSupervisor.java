@@ -152,9 +152,10 @@ final class ReplicaSupervisor implements AutoCloseable {
      * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began. Of gateways that have moved,
      * one names the new voters ({@link MoveRule}).
      *
+     * @param agreed whether the operator has agreed to go on. Until then no voters are named, since that may end the wait
      * @return what the gateway was waiting for, if it was
      */
-    Optional<String> prepareRecovery() throws IOException, InterruptedException {
+    Optional<String> prepareRecovery(boolean agreed) throws IOException, InterruptedException {
         Replica replica = replica();
         Optional<String> obstacle = replica.gate().isShut() ? whyNotAnswering() : Optional.empty();
         if (replica.isPartWayThroughCatchUp() && replica.leader().isEmpty()) {
@@ -164,7 +165,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
         if (longer.isPresent()) {
             reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
-        } else if (obstacle.isPresent()) {
+        } else if (obstacle.isPresent() && agreed) {
             nameNewVotersIfDue();
         }
         return obstacle;

@@ -47,6 +47,13 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(names = "--no-wait", description = "Return at once; the drain goes on.")
     private boolean noWait;
 
+    /**
+     * This lets a small cluster shrink, or lose a dead gateway. It is off because its files then have fewer copies, and
+     * two faults may lose one. Use it when no machine can be added first. See journal/kept-files.md.
+     */
+    @Option(names = "--force", description = "Even if that leaves fewer machines than files have copies.")
+    private boolean force;
+
     @Option(names = "--cancel", description = "Keep the node after all.")
     private boolean cancel;
 
@@ -65,7 +72,9 @@ public final class DrainCommand implements Callable<Integer> {
         try (Connection connection = gateway.connect();
                 Statement statement = connection.createStatement()) {
             if (id == null) {
-                id = firstValue(statement, (cancel ? "UNDRAIN" : "DRAIN") + " NODE " + literal(node));
+                id = firstValue(
+                        statement,
+                        (cancel ? "UNDRAIN" : "DRAIN") + " NODE " + literal(node) + (force && !cancel ? " FORCE" : ""));
                 System.out.println(node + (cancel ? " stays." : " is draining."));
             }
             if (!cancel && !noWait) {

@@ -2,6 +2,7 @@ package dev.weft.server.monitor;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DiskRoom;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NodeTrouble;
@@ -17,6 +18,7 @@ import dev.weft.training.model.Models;
 import dev.weft.training.version.Versions;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -87,8 +89,8 @@ public record NodeMetrics(
         }
         metricsScrape.gauge(
                 "disk_free_bytes",
-                "Room on the disk of the node's folder.",
-                directory.toFile().getUsableSpace());
+                "Room on the disk of the node's folder, with that of the files which give way to any write.",
+                freeBytes());
         metricsScrape.gauge(
                 "disk_size_bytes", "The size of that disk.", directory.toFile().getTotalSpace());
         metricsScrape.gauge(
@@ -193,5 +195,13 @@ public record NodeMetrics(
                                 .flatMap(TrainingSchedule.Occurrence::skippedBecause)
                                 .isPresent())
                         .count());
+    }
+
+    private long freeBytes() {
+        try {
+            return DiskRoom.under(directory).freeBytes();
+        } catch (IOException _) {
+            return 0;
+        }
     }
 }

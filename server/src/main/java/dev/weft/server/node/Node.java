@@ -28,6 +28,7 @@ import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
+import dev.weft.store.node.StoreFolder;
 import dev.weft.store.node.StoreNode;
 import dev.weft.training.job.CronRunner;
 import dev.weft.training.job.ThirdCopyService;
@@ -35,6 +36,7 @@ import dev.weft.training.job.TrainingService;
 import dev.weft.training.scoring.Scorers;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,12 +49,15 @@ final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     private final ClusterNode cluster;
 
-    private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
+    private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions, Duration retention) {
         if (settings.describeANewNode()) {
             StoreNode.checkHasNoCopies(settings.directory());
         }
-        cluster = own(ClusterNode.start(settings));
-        Store store = own(StoreNode.start(cluster, settings.directory()));
+        FolderSync.run(settings.directory());
+        StoreFolder files = own(StoreFolder.open(settings.directory(), retention));
+        cluster = own(ClusterNode.startServing(settings, files::serve));
+        MountGuard.of(settings.directory()).note(cluster.self().id());
+        Store store = own(StoreNode.start(cluster, files));
 
         ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
         var audit = own(new AuditLog(cluster, settings.directory()));
@@ -105,11 +110,12 @@ final class Node implements AutoCloseable {
     }
 
     /** Starts a node, and returns when it serves. If it cannot start, the process is expected to end. */
-    static Node start(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
+    static Node start(
+            NodeSettings settings, NodeResources resources, SecurityOptions securityOptions, Duration retention) {
         LOG.info(
                 "Starting with %d threads, %s of heap and %s for training",
                 resources.threads(), new ByteSize(resources.heapBytes()), new ByteSize(resources.trainingBytes()));
-        var node = new Node(settings, resources, securityOptions);
+        var node = new Node(settings, resources, securityOptions, retention);
         LOG.info(
                 "Serving at %s after %d ms",
                 node.address(), ManagementFactory.getRuntimeMXBean().getUptime());

@@ -2,6 +2,7 @@ package dev.weft.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Strings;
 import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
@@ -13,6 +14,7 @@ import io.airlift.log.Logger;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,13 @@ public final class NodeCommand implements Callable<Integer> {
     private int threads = Runtime.getRuntime().availableProcessors();
 
     @Option(
+            names = "--retention",
+            paramLabel = "TIME",
+            description =
+                    "How long tables' unneeded files are kept while there is room, such as 12h or 0s. Default: WEFT_RETENTION, or 1d.")
+    private String retention;
+
+    @Option(
             names = "--log-levels",
             split = ",",
             paramLabel = "LOGGER=LEVEL",
@@ -111,6 +120,8 @@ public final class NodeCommand implements Callable<Integer> {
                 .memoryBytes(resources.memoryBytes())
                 .build();
         PrintStream terminal = System.err;
+        Duration keptFor = retention();
+        MountGuard.of(settings.directory()).check(settings.recordedNodeId());
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();
@@ -120,7 +131,7 @@ public final class NodeCommand implements Callable<Integer> {
                         + " up and reachable? Still trying, see " + log),
                 CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
         try {
-            Node node = Node.start(settings, resources, securityOptions);
+            Node node = Node.start(settings, resources, securityOptions, keptFor);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             terminal.println(SERVING + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {
@@ -131,6 +142,20 @@ public final class NodeCommand implements Callable<Integer> {
         }
         Thread.currentThread().join();
         return 0;
+    }
+
+    private Duration retention() {
+        String text = retention != null ? retention : Strings.emptyToNull(System.getenv("WEFT_RETENTION"));
+        try {
+            return text == null
+                    ? Duration.ofDays(1)
+                    : io.airlift.units.Duration.valueOf(text).toJavaTime();
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            throw new SettingsException(
+                    "%s is '%s', and must be a time with its unit, such as 0s, 30m, 12h or 7d"
+                            .formatted(retention != null ? "--retention" : "WEFT_RETENTION", text),
+                    e);
+        }
     }
 
     private NodeSettings.Builder settings() {

@@ -44,7 +44,7 @@ final class PrivateFolder {
         }
     }
 
-    private static boolean isTheNodes(Path folder) {
+    static boolean isTheNodes(Path folder) {
         return FOLDERS.contains(folder.getFileName().toString());
     }
 

@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weft.cluster.base.DiskRoom;
+import dev.weft.cluster.base.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,17 +14,22 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** A {@link Disk} that is a real directory. */
 public final class DirectoryDisk implements Disk {
     private final Path directory;
     private final FileStore volume;
+    private final long device;
 
     public DirectoryDisk(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory).toAbsolutePath();
         this.volume = Files.getFileStore(this.directory);
+        this.device = DiskRoom.deviceOf(this.directory);
         sync(this.directory.getParent());
     }
 
@@ -43,7 +50,12 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE);
+        Path source = directory.resolve(from);
+        Path target = directory.resolve(to);
+        if (to.contains("/") && Files.exists(source) && !Files.isDirectory(target.getParent())) {
+            DurableFiles.createDirectories(target.getParent());
+        }
+        Files.move(source, target, ATOMIC_MOVE);
     }
 
     @Override
@@ -59,6 +71,17 @@ public final class DirectoryDisk implements Disk {
     }
 
     @Override
+    @SuppressWarnings("StreamResourceLeak") // The caller closes it.
+    public Stream<String> list(String folder) throws IOException {
+        try {
+            return Files.list(directory.resolve(folder))
+                    .map(path -> path.getFileName().toString());
+        } catch (NoSuchFileException | NotDirectoryException _) {
+            return Stream.empty();
+        }
+    }
+
+    @Override
     public void syncNames() throws IOException {
         sync(directory);
     }
@@ -66,6 +89,16 @@ public final class DirectoryDisk implements Disk {
     @Override
     public long freeBytes() throws IOException {
         return volume.getUsableSpace();
+    }
+
+    @Override
+    public DiskRoom room() throws IOException {
+        return DiskRoom.under(directory);
+    }
+
+    @Override
+    public OptionalLong device() {
+        return OptionalLong.of(device);
     }
 
     private static void sync(Path directory) throws IOException {

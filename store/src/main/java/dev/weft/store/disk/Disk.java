@@ -1,12 +1,18 @@
 package dev.weft.store.disk;
 
+import dev.weft.cluster.base.DiskRoom;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
-/** One flat directory. Bytes survive a power loss after {@link Output#sync}, and names after {@link #syncNames}. */
+/**
+ * One directory. Bytes survive a power loss after {@link Output#sync}, and names after {@link #syncNames}. A name with
+ * slashes lies in folders, which a rename makes when they are needed.
+ */
 public interface Disk {
     Output create(String name) throws IOException;
 
@@ -16,14 +22,27 @@ public interface Disk {
     /** Atomically replaces any file that has the new name. */
     void rename(String from, String to) throws IOException;
 
-    /** Deletes a file, or does nothing if there is no such file. */
+    /** Deletes a file or an empty folder, or does nothing if there is none. */
     void delete(String name) throws IOException;
 
     List<String> list() throws IOException;
 
+    /** The names in a folder, or none if there is no such folder. They are read as they are needed; close the stream. */
+    Stream<String> list(String folder) throws IOException;
+
     void syncNames() throws IOException;
 
+    /** How many bytes hold nothing. */
     long freeBytes() throws IOException;
+
+    default DiskRoom room() throws IOException {
+        return new DiskRoom(this::freeBytes);
+    }
+
+    /** Tells this disk from the others of its machine, if other nodes may have their directories on it too. */
+    default OptionalLong device() {
+        return OptionalLong.empty();
+    }
 
     interface Output extends Closeable {
         /** Appends all the remaining bytes. */

@@ -32,13 +32,15 @@ public final class LocalCopies {
 
     private static final Logger log = Logger.get(LocalCopies.class);
     private static final String DRAFT_PREFIX = "draft-";
+    private static final long BYTES_FOR_A_NAME = 4 << 20;
 
     private final Disk disk;
+    private final KeptCopies kept;
     private final String machine;
     private final Set<FileRef> present = ConcurrentHashMap.newKeySet();
 
     /**
-     * Copies in which a read has failed. Each stays on the disk until it is replaced or collected, since its other
+     * Copies in which a read has failed, or that were taken back and have not been read yet. Each stays on the disk until it is replaced or collected, since its other
      * chunks may be all that is left of the file.
      */
     private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
@@ -47,7 +49,13 @@ public final class LocalCopies {
     private final AtomicLong losses = new AtomicLong();
 
     public LocalCopies(Disk disk, String machine) {
-        this.disk = disk;
+        this(KeptCopies.none(disk), machine);
+    }
+
+    /** @param kept the other copies on the same disk, which the node no longer needs */
+    public LocalCopies(KeptCopies kept, String machine) {
+        this.disk = kept.disk();
+        this.kept = kept;
         this.machine = machine;
         try {
             // The last process may have died between naming a copy and syncing the name.
@@ -67,9 +75,21 @@ public final class LocalCopies {
     public DraftCopy draft(FileId id) {
         String name = DRAFT_PREFIX + drafts.incrementAndGet();
         try {
-            return new DraftCopy(this, id, name, disk.create(name));
+            return new DraftCopy(this, id, name, create(name));
         } catch (IOException e) {
             throw explain(e);
+        }
+    }
+
+    /** A file system may run out of places for files while it still has bytes. */
+    private Disk.Output create(String name) throws IOException {
+        try {
+            return disk.create(name);
+        } catch (IOException e) {
+            if (!isForWantOfRoom(e) || kept.giveUp(BYTES_FOR_A_NAME) == 0) {
+                throw e;
+            }
+            return disk.create(name);
         }
     }
 
@@ -102,11 +122,11 @@ public final class LocalCopies {
         return (present.contains(file) || damaged.contains(file)) && look(file, position, into) == Finding.READ;
     }
 
-    /** Like {@link #read}, but goes to the disk whatever is known here, since a copy that was gone may be back. */
+    /** Like {@link #read}, but goes to the disk whatever is known here, since a copy that was gone may be back, or be kept. */
     public Finding look(FileRef file, long position, ByteBuffer into) {
         boolean believedGood = present.contains(file);
-        try (Disk.Input input = disk.open(file.toString())) {
-            CopyFormat.read(file, input, position, into.slice());
+        try {
+            kept.readAnywhere(file, position, into.slice());
             into.position(into.limit());
             return Finding.READ;
         } catch (ClosedByInterruptException e) {
@@ -121,8 +141,22 @@ public final class LocalCopies {
         }
     }
 
+    /** Saves a kept copy from being given up, if there is one. It is listed once {@link #recover} has read it. */
+    public synchronized void takeBack(FileRef file) {
+        try {
+            Indivisible.make(() -> {
+                if (!present.contains(file) && kept.takeBack(file)) {
+                    damaged.add(file);
+                }
+            });
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
     /** Lists a copy again if all of it can be read after all, and returns whether it could. */
     public boolean recover(FileRef file) {
+        takeBack(file);
         var buffer = ByteBuffer.allocate((int) Math.min(CopyFormat.TRANSFER_BYTES, file.size()));
         long position = 0;
         do {
@@ -149,6 +183,21 @@ public final class LocalCopies {
         });
     }
 
+    /** Like {@link #delete}, but the copy goes among the {@link KeptCopies}. */
+    public synchronized void retire(FileRef file) {
+        Indivisible.make(() -> {
+            present.remove(file);
+            damaged.remove(file);
+            if (!kept.keep(file)) {
+                delete(file);
+            }
+        });
+    }
+
+    public KeptCopies kept() {
+        return kept;
+    }
+
     /** Whether the disk takes a tiny copy just now. */
     public boolean canWrite() {
         try (DraftCopy probe = draft(new FileId(0, 0))) {
@@ -160,9 +209,10 @@ public final class LocalCopies {
         }
     }
 
+    /** Kept copies count as free. */
     public long freeBytes() {
         try {
-            return disk.freeBytes();
+            return kept.room().freeBytes();
         } catch (IOException _) {
             return 0;
         }
@@ -197,14 +247,14 @@ public final class LocalCopies {
     }
 
     void requireSpace() throws IOException {
-        if (disk.freeBytes() < DiskReserve.BYTES) {
+        if (kept.room().make(DiskReserve.BYTES) < DiskReserve.BYTES) {
             throw new IOException("No space left on device");
         }
     }
 
     StoreException explain(IOException cause) {
         String message = String.valueOf(cause.getMessage());
-        if (message.contains("No space left") || message.contains("quota exceeded")) {
+        if (isForWantOfRoom(cause)) {
             return new StoreException(Reason.DISK_FULL, "The disk of machine %s is full".formatted(machine), cause);
         }
         if (cause instanceof ClosedByInterruptException) {
@@ -212,6 +262,12 @@ public final class LocalCopies {
         }
         return new StoreException(
                 Reason.DISK_FAILED, "The disk of machine %s failed: %s".formatted(machine, message), cause);
+    }
+
+    /** The JDK has no type for these errors. */
+    private static boolean isForWantOfRoom(IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("No space left") || message.contains("quota exceeded");
     }
 
     private synchronized void doubt(FileRef file, IOException failure) {
@@ -229,6 +285,7 @@ public final class LocalCopies {
     }
 
     private synchronized boolean listUnlessDeleted(FileRef file) {
+        takeBack(file);
         if (look(file, 0, ByteBuffer.allocate(0)) != Finding.READ) {
             return false;
         }
@@ -249,7 +306,7 @@ public final class LocalCopies {
         }
     }
 
-    private static Optional<FileRef> recognize(String name) {
+    static Optional<FileRef> recognize(String name) {
         try {
             return Optional.of(FileRef.parse(name));
         } catch (IllegalArgumentException _) {

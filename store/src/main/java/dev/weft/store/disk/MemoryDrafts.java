@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A little of the heap, in which a node whose disk is full or failing drafts files for other nodes to keep. A gateway
@@ -53,6 +54,11 @@ public final class MemoryDrafts implements Disk {
     @Override
     public List<String> list() {
         return List.of();
+    }
+
+    @Override
+    public Stream<String> list(String folder) {
+        return Stream.empty();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -96,7 +97,7 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
 
     boolean isEmpty(CopyGroup group) {
         return live.files(group.id()).isEmpty()
-                && holdings(group).allMatch(holding -> holding.kept() == 0)
+                && holdings(group).allMatch(holding -> holding.held() == 0)
                 && finders(group).isEmpty();
     }
 
@@ -119,13 +120,45 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
                                         report != null && report.of(group.id()).missing() == 0));
     }
 
-    /** Nodes outside the group that have some of its files: former holders, or those of a move that a recovery has lost. */
+    /**
+     * Nodes outside the group that have some of its files: former holders, or those of a move that a recovery has lost.
+     * Copies that are merely kept count only if the holders may be unable to mend each other.
+     */
     List<Member> finders(CopyGroup group) {
+        boolean wantsKept = hasNoCompleteHolder(group);
         return reports.entrySet().stream()
-                .filter(report -> report.getValue().of(group.id()).kept() > 0)
+                .filter(report -> report.getValue().of(group.id()).held() > 0
+                        || (wantsKept && report.getValue().kept().groups().contains(group.id())))
                 .filter(report -> !group.nodes().contains(report.getKey()))
                 .map(report -> members.get(report.getKey()))
                 .toList();
+    }
+
+    /** Holders that are all silent may well have every file. */
+    private boolean hasNoCompleteHolder(CopyGroup group) {
+        boolean known =
+                holdings(group).findAny().isPresent() || group.nodes().stream().noneMatch(members::containsKey);
+        return known && !live.files(group.id()).isEmpty() && holdings(group).allMatch(holding -> holding.missing() > 0);
+    }
+
+    /** How many bytes each other node on the node's disk keeps, if it keeps any. */
+    Map<String, Long> neighbours(Member node) {
+        Report own = reports.get(node.id());
+        Map<String, Long> keptBytes = new TreeMap<>();
+        if (own != null && own.kept().device().isPresent()) {
+            reports.forEach((id, other) -> {
+                if (!id.equals(node.id())
+                        && other.kept().bytes() > 0
+                        && other.kept().device().equals(own.kept().device())
+                        && members.get(id)
+                                .address()
+                                .host()
+                                .equals(node.address().host())) {
+                    keptBytes.put(id, other.kept().bytes());
+                }
+            });
+        }
+        return keptBytes;
     }
 
     Set<FileRef> unlisted(CopyGroup group) {

@@ -1,5 +1,8 @@
 package dev.weft.store.maintenance;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -39,6 +42,7 @@ public final class Repairer {
 
     private volatile boolean diskRefuses;
     private boolean failing;
+    private Set<FileRef> lookedFor = Set.of();
 
     public Repairer(LocalCopies copies, FileReader reader, BooleanSupplier diskInTrouble, RandomGenerator random) {
         this.copies = copies;
@@ -53,6 +57,8 @@ public final class Repairer {
         if (assigned == null) {
             return;
         }
+
+        takeBackKept(assigned);
 
         // The order is fresh each time, so that files which cannot be had do not starve the others.
         List<FileRef> files = new ArrayList<>(assigned);
@@ -97,6 +103,19 @@ public final class Repairer {
     /** How many bytes of copies this node could take. That is none while its disk is full or failing. */
     long roomBytes() {
         return diskRefuses || diskInTrouble.getAsBoolean() ? 0 : Math.max(0, copies.freeBytes() - DiskReserve.BYTES);
+    }
+
+    /** This is quick and comes first, since reading the copies may take hours, in which writes could have their room. */
+    private void takeBackKept(List<FileRef> assigned) {
+        Set<Integer> groups = copies.kept().groups();
+        Set<FileRef> candidates =
+                assigned.stream().filter(file -> groups.contains(file.group())).collect(toSet());
+        try {
+            Sets.difference(candidates, lookedFor).forEach(copies::takeBack);
+            lookedFor = candidates;
+        } catch (StoreException _) {
+            // The disk fails, as the repair itself will find and report.
+        }
     }
 
     /** Returns whether there was anything to do. */

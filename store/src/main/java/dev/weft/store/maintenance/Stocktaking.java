@@ -178,6 +178,12 @@ final class Stocktaking {
     private static StoreStatus.Node summarize(String node, Report report) {
         long missing =
                 report.groups().values().stream().mapToLong(Holding::missing).sum();
-        return new StoreStatus.Node(node, report.files(), report.bytes(), report.freeBytes(), missing);
+        return new StoreStatus.Node(
+                node,
+                report.files(),
+                report.bytes(),
+                report.freeBytes(),
+                report.kept().bytes(),
+                missing);
     }
 }

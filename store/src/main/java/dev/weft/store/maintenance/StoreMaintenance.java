@@ -221,8 +221,15 @@ public final class StoreMaintenance {
                 .flatMap(group -> lastFindings.unlisted(group).stream())
                 .toList();
         return lists.sendThen(node, ids(groups), stamp -> {
-            var sweepOrder =
-                    new SweepOrder(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere, audits);
+            var sweepOrder = new SweepOrder(
+                    stamp,
+                    horizon,
+                    groupsRevision,
+                    ids(moving),
+                    unlisted,
+                    doubtedElsewhere,
+                    audits,
+                    lastFindings.neighbours(node));
             return cluster.rpc().call(node, SweepOrder.RUN, sweepOrder, SWEEP_TIMEOUT);
         });
     }

@@ -6,6 +6,7 @@ import dev.weft.store.maintenance.Scrubber.Audit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -17,6 +18,7 @@ import java.util.Set;
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
  * @param doubtedGroups groups of other nodes, who are not known to have sound copies of all their files
  * @param audits groups whose copies the node must read again, because another node is waiting to give up its own
+ * @param neighbours how many bytes each other node on the same disk keeps, if it keeps any
  */
 record SweepOrder(
         long listStamp,
@@ -25,7 +27,8 @@ record SweepOrder(
         List<Integer> movingGroups,
         List<FileRef> unlisted,
         Set<Integer> doubtedGroups,
-        Set<Audit> audits) {
+        Set<Audit> audits,
+        Map<String, Long> neighbours) {
     static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
     static final Endpoint<SweepOrder, Report> RUN = new Endpoint<>("store.sweep", SweepOrder.class, Report.class);
 
@@ -46,20 +49,24 @@ record SweepOrder(
             long freeBytes,
             long roomBytes,
             Map<Integer, Holding> groups,
-            Set<Integer> audited) {
+            Set<Integer> audited,
+            Kept kept) {
         Holding of(int group) {
             return groups.getOrDefault(group, Holding.NONE);
         }
     }
 
+    /** A node's {@link dev.weft.store.disk.KeptCopies}, and the disk that they lie on. */
+    record Kept(long bytes, Set<Integer> groups, OptionalLong device) {}
+
     /**
-     * @param kept how many copies the node has that are not garbage
+     * @param held how many copies the node has that are not garbage
      * @param missing how many listed files it has no good copy of
      * @param lost how many of those it has found that nobody has
      * @param anyLost one of them
-     * @param unlisted if the group is moving, the kept files that are not on the list
+     * @param unlisted if the group is moving, the held files that are not on the list
      */
-    record Holding(long kept, long missing, long lost, Optional<FileRef> anyLost, List<FileRef> unlisted) {
+    record Holding(long held, long missing, long lost, Optional<FileRef> anyLost, List<FileRef> unlisted) {
         static final Holding NONE = new Holding(0, 0, 0, Optional.empty(), List.of());
     }
 }

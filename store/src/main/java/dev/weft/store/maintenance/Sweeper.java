@@ -11,10 +11,13 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
+import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.disk.LocalCopies;
+import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.maintenance.SweepOrder.Edit;
 import dev.weft.store.maintenance.SweepOrder.Holding;
+import dev.weft.store.maintenance.SweepOrder.Kept;
 import dev.weft.store.maintenance.SweepOrder.Report;
 import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileRefs;
@@ -36,23 +39,33 @@ public final class Sweeper {
     /** The stamp of a list whose editing failed. It matches no order, since the stamps of real lists are odd. */
     private static final long BROKEN_LIST = 2;
 
+    private final String self;
     private final LocalCopies copies;
     private final GroupView view;
     private final CopyReceiver copyReceiver;
     private final Repairer repairer;
     private final Scrubber scrubber;
+    private final Neighbours neighbours;
 
     private Set<FileRef> listed = new HashSet<>();
     private long listStamp = SweepOrder.EMPTY_LIST;
     private long sweptRevision;
 
     public Sweeper(
-            LocalCopies copies, GroupView view, CopyReceiver copyReceiver, Repairer repairer, Scrubber scrubber) {
+            String self,
+            LocalCopies copies,
+            GroupView view,
+            CopyReceiver copyReceiver,
+            Repairer repairer,
+            Scrubber scrubber,
+            Neighbours neighbours) {
+        this.self = self;
         this.copies = copies;
         this.view = view;
         this.copyReceiver = copyReceiver;
         this.repairer = repairer;
         this.scrubber = scrubber;
+        this.neighbours = neighbours;
     }
 
     public void serve(Rpc rpc) {
@@ -96,6 +109,8 @@ public final class Sweeper {
                     .filter(file -> !isGarbage(file, sweepOrder))
                     .forEach(toFetch::add);
             repairer.assign(toFetch);
+            expire(sweepOrder, missing);
+            neighbours.update(sweepOrder.neighbours());
             return report(sweepOrder, missing, audited);
         }
     }
@@ -104,8 +119,28 @@ public final class Sweeper {
         int deleted = 0;
         for (FileRef file : Iterables.concat(copies.good(), copies.damaged())) {
             if (isGarbage(file, sweepOrder) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
-                copies.delete(file);
+                if (file.id().isKept() || hasLeft(file.group())) {
+                    copies.retire(file);
+                } else {
+                    copies.delete(file);
+                }
             }
+        }
+    }
+
+    /** Whether the group lives on without this node. Its files are then kept whatever they are, since they may be needed still. */
+    private boolean hasLeft(int group) {
+        return CopyGroup.in(view.current(), group)
+                .filter(found -> !found.nodes().contains(self))
+                .isPresent();
+    }
+
+    /** Kept copies expire only here, where it is known which of them may be wanted: not while there is no catalog, say. */
+    private void expire(SweepOrder sweepOrder, List<FileRef> missing) {
+        if (sweepOrder.horizon().uncertainUpTo() == 0) {
+            Set<Integer> spared = new HashSet<>(sweepOrder.doubtedGroups());
+            missing.forEach(file -> spared.add(file.group()));
+            copies.kept().expire(spared, DELETIONS_PER_SWEEP_MAX);
         }
     }
 
@@ -119,7 +154,7 @@ public final class Sweeper {
         missingFiles.forEach(file -> missing.add(file.group()));
         ListMultimap<Integer, FileRef> lost =
                 Multimaps.index(Iterables.filter(missingFiles, repairer::isLost), FileRef::group);
-        Multiset<Integer> kept = HashMultiset.create();
+        Multiset<Integer> held = HashMultiset.create();
         ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
         long files = 0;
         long bytes = 0;
@@ -127,24 +162,32 @@ public final class Sweeper {
             files++;
             bytes += file.size();
             if (!isGarbage(file, sweepOrder)) {
-                kept.add(file.group());
+                held.add(file.group());
                 if (sweepOrder.movingGroups().contains(file.group()) && !listed.contains(file)) {
                     unlisted.put(file.group(), file);
                 }
             }
         }
         Map<Integer, Holding> groups = new TreeMap<>();
-        for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
+        for (int group : Sets.union(held.elementSet(), missing.elementSet())) {
             groups.put(
                     group,
                     new Holding(
-                            kept.count(group),
+                            held.count(group),
                             missing.count(group),
                             lost.get(group).size(),
                             lost.get(group).stream().findFirst(),
                             unlisted.get(group)));
         }
-        return new Report(files, bytes, copies.freeBytes(), repairer.roomBytes(), groups, audited);
+        KeptCopies unneeded = copies.kept();
+        return new Report(
+                files,
+                bytes,
+                copies.freeBytes(),
+                repairer.roomBytes(),
+                groups,
+                audited,
+                new Kept(unneeded.bytes(), unneeded.groups(), unneeded.disk().device()));
     }
 
     private void requireList(long stamp) {

@@ -70,7 +70,7 @@ final class ManifestCache {
         return manifest;
     }
 
-    private static Manifest decode(FileRef file, ByteBuffer bytes) {
+    static Manifest decode(FileRef file, ByteBuffer bytes) {
         int version = bytes.getInt();
         UnknownFormat.check("Manifest " + file, version, version == EXCERPTS_VERSION ? EXCERPTS_VERSION : VERSION);
         List<FileRef> children = FileRefs.read(bytes);

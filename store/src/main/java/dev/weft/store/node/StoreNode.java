@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
@@ -18,8 +19,8 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.StoredFile;
-import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.disk.Disk;
+import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.disk.MemoryDrafts;
 import dev.weft.store.group.GroupView;
@@ -27,6 +28,7 @@ import dev.weft.store.lease.LapsedReaders;
 import dev.weft.store.lease.OpenLeases;
 import dev.weft.store.lease.SnapshotPins;
 import dev.weft.store.maintenance.MaintenanceLeadership;
+import dev.weft.store.maintenance.Neighbours;
 import dev.weft.store.maintenance.Repairer;
 import dev.weft.store.maintenance.Scrubber;
 import dev.weft.store.maintenance.StoreMaintenance;
@@ -36,7 +38,6 @@ import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileReader;
 import dev.weft.store.transfer.ReplicatingWriter;
 import dev.weft.store.transfer.Replicator;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -67,15 +68,21 @@ public final class StoreNode implements Store {
     private final CopyLocator locator;
     private final ManifestCache manifestCache;
     private final MaintenanceLeadership maintenanceLeadership;
+    private final Registration neighboursYielding;
     private final List<PeriodicTask> periodicTasks;
     private final List<Thread> threads = new ArrayList<>();
 
-    /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
+    /** A store that keeps no unneeded copies. */
     public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
+        this(cluster, KeptCopies.none(disk), executor, random);
+    }
+
+    /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
+    public StoreNode(ClusterNode cluster, KeptCopies kept, Executor executor, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
         var view = new GroupView(cluster.catalog());
-        copies = new LocalCopies(disk, cluster.self().machine());
+        copies = new LocalCopies(kept, cluster.self().machine());
         draftsInMemory = new LocalCopies(
                 new MemoryDrafts(Heap.BYTES / 32), cluster.self().machine());
         leases = new OpenLeases(cluster);
@@ -91,7 +98,10 @@ public final class StoreNode implements Store {
                 () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, random));
         var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
-        new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());
+        var neighbours = new Neighbours(cluster, kept);
+        neighboursYielding = kept.room().add(neighbours);
+        new Sweeper(cluster.self().id(), copies, view, copyReceiver, repairer, scrubber, neighbours)
+                .serve(cluster.rpc());
         periodicTasks = List.of(
                 new PeriodicTask("maintenance", ROUND_PAUSE, maintenanceLeadership::step),
                 new PeriodicTask("repairer", Duration.ofMillis(250), repairer::work),
@@ -103,7 +113,7 @@ public final class StoreNode implements Store {
 
     /** Fails if the node's directory has copies. A new node belongs to none of their groups, and would delete them. */
     public static void checkHasNoCopies(Path nodeDirectory) {
-        Path directory = storeIn(nodeDirectory);
+        Path directory = StoreFolder.in(nodeDirectory);
         String[] names = directory.toFile().list((_, name) -> !name.equals("lost+found"));
         if (names == null && !Files.notExists(directory, LinkOption.NOFOLLOW_LINKS)) {
             throw new ClusterException(
@@ -117,21 +127,15 @@ public final class StoreNode implements Store {
         }
     }
 
-    private static Path storeIn(Path nodeDirectory) {
-        return nodeDirectory.resolve("store");
+    /** Serves the copies in {@code store/} under the node's directory, and keeps none that is not needed. */
+    public static Store start(ClusterNode cluster, Path nodeDirectory) {
+        return start(cluster, StoreFolder.open(nodeDirectory, Duration.ZERO));
     }
 
-    /** Serves the copies in {@code store/} under the node's directory. */
-    public static Store start(ClusterNode cluster, Path nodeDirectory) {
-        Path directory = storeIn(nodeDirectory);
-        try {
-            var node = new StoreNode(
-                    cluster, new DirectoryDisk(directory), Thread::startVirtualThread, new SecureRandom());
-            node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
-            return node;
-        } catch (IOException e) {
-            throw new ClusterException("Cannot keep files in " + directory + ": " + e.getMessage(), e);
-        }
+    public static Store start(ClusterNode cluster, StoreFolder folder) {
+        var node = new StoreNode(cluster, folder.kept(), Thread::startVirtualThread, new SecureRandom());
+        node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
+        return node;
     }
 
     @Override
@@ -206,6 +210,8 @@ public final class StoreNode implements Store {
         threads.forEach(Thread::interrupt);
         threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
         copyReceiver.close();
+        neighboursYielding.close();
+        copies.kept().close();
     }
 
     public List<PeriodicTask> periodicTasks() {
@@ -231,7 +237,7 @@ public final class StoreNode implements Store {
     }
 
     private FileWriter create(Lease lease, CopyPlacement placement, boolean manifest) {
-        var id = new FileId(lease.number(), random.nextLong());
+        var id = FileId.draw(lease, placement.kept(), random);
         LocalCopies drafts = cluster.diskTrouble().isPresent() ? draftsInMemory : copies;
         return new ReplicatingWriter(replicator, drafts.draft(id), id, placement, manifest);
     }

@@ -3,6 +3,7 @@ package dev.weft.store.node;
 import dev.weft.store.disk.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A real disk that can be told to be full, to fail its reads or its writes, or to run out of memory just after a rename. */
 final class FaultyDisk implements Disk {
@@ -45,6 +46,11 @@ final class FaultyDisk implements Disk {
     @Override
     public List<String> list() throws IOException {
         return real.list();
+    }
+
+    @Override
+    public Stream<String> list(String folder) throws IOException {
+        return real.list(folder);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +36,9 @@ public final class LocalCluster implements AutoCloseable {
         size = builder.nodes;
         gateways = builder.gateways;
         options = List.copyOf(builder.options);
-        environment = builder.environment;
+        environment = new HashMap<>(builder.environment);
+        // Where the files lie on a mount, the nodes' notes of that must not pile up in the user's home.
+        environment.put("XDG_STATE_HOME", dir.resolve("state").toString());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
@@ -202,7 +205,7 @@ public final class LocalCluster implements AutoCloseable {
         private final List<String> options = new ArrayList<>();
         private Path launcher = Distribution.launcher();
         private int gateways;
-        private Map<String, String> environment = Map.of();
+        private final Map<String, String> environment = new HashMap<>();
 
         private Builder(int nodes) {
             this.nodes = nodes;
@@ -240,7 +243,13 @@ public final class LocalCluster implements AutoCloseable {
 
         /** Flags for every node's JVM, such as {@code -XX:UseAVX=2}. */
         public Builder javaOptions(String flags) {
-            environment = Map.of("WEFT_JAVA_OPTS", flags);
+            environment.put("WEFT_JAVA_OPTS", flags);
+            return this;
+        }
+
+        /** Has the nodes delete a table's files as soon as nothing needs them. */
+        public Builder noRetention() {
+            environment.put("WEFT_RETENTION", "0s");
             return this;
         }
 

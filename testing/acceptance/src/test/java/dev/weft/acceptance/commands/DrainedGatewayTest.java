@@ -37,7 +37,8 @@ final class DrainedGatewayTest {
         Await.until(
                 "it is seen to be down",
                 () -> member.longValue("SELECT count_if(alive) FROM system.nodes WHERE machine = 'node-2'") == 0);
-        Await.until("it has left", () -> cluster.weft("drain", "node-2").exitCode() == 0);
+        Await.until(
+                "it has left", () -> cluster.weft("drain", "--force", "node-2").exitCode() == 0);
         cluster.node(2).resume();
         for (String next; (next = nextUri(reply)) != null; ) {
             reply = send(HttpRequest.newBuilder(URI.create(next)));

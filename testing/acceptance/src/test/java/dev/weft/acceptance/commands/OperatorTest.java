@@ -57,7 +57,13 @@ final class OperatorTest {
             assertThat(cluster.node(0).pid()).isEqualTo(gateway);
             assertThat(litter).doesNotExist();
 
-            assertThat(cluster.weft("drain", "node-1").orThrow().out()).contains("has left the cluster");
+            Await.until(
+                    "the table has its third copy", () -> cluster.weft("status").exitCode() == 0);
+            assertThat(cluster.weft("drain", "node-1").err())
+                    .contains("Files have 3 copies", "would leave only 2", "Add a machine first", "--force");
+            assertThat(cluster.weft("status").out()).doesNotContain("draining");
+            assertThat(cluster.weft("drain", "--force", "node-1").orThrow().out())
+                    .contains("has left the cluster");
             assertThat(Distribution.weft("local", "start", "--dir", folder)
                             .orThrow()
                             .out())
@@ -95,7 +101,8 @@ final class OperatorTest {
                     .isEqualTo("weft: 'node-2' is a running gateway; stop it first\n");
             cluster.node(2).wipe();
             Await.until("it is seen to be down", () -> sql.longValue("SELECT count_if(alive) FROM system.nodes") == 2);
-            cluster.weft("drain", "node-2").orThrow();
+            assertThat(cluster.weft("drain", "node-2").err()).contains("would leave only 2");
+            cluster.weft("drain", "--force", "node-2").orThrow();
             assertThat(sql.column("SELECT machine FROM system.nodes")).containsExactlyInAnyOrder("node-0", "node-1");
             assertThat(sql.longValue("SELECT n FROM numbers")).isEqualTo(42);
             Await.until("status shows the vacancy", () -> {

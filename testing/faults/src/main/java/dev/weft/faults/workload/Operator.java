@@ -79,7 +79,7 @@ public final class Operator {
     public void drain(String machine) {
         Statement member = aboutNodes("SELECT 1 FROM system.nodes WHERE machine = '%s'".formatted(machine));
         Await.until(machine + " is drained", () -> {
-            client.send(aboutNodes("DRAIN NODE '%s'".formatted(machine)));
+            client.send(aboutNodes("DRAIN NODE '%s' FORCE".formatted(machine)));
             return client.insist(member).rows().isEmpty();
         });
     }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A disk in memory that forgets whatever was not synced, and that drops the dirty pages when a sync fails, as Linux does. */
 public final class SimulatedDisk {
@@ -131,7 +132,10 @@ public final class SimulatedDisk {
         }
 
         @Override
-        public void rename(String from, String to) {
+        public void rename(String from, String to) throws IOException {
+            if (!names.containsKey(from)) {
+                throw new NoSuchFileException(from);
+            }
             names.put(to, names.remove(from));
         }
 
@@ -145,6 +149,14 @@ public final class SimulatedDisk {
         @Override
         public List<String> list() {
             return names();
+        }
+
+        @Override
+        public Stream<String> list(String folder) {
+            return names().stream()
+                    .filter(name -> name.startsWith(folder + "/"))
+                    .map(name -> name.substring(folder.length() + 1).replaceFirst("/.*", ""))
+                    .distinct();
         }
 
         @Override

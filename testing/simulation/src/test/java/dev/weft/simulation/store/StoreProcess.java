@@ -227,7 +227,7 @@ final class StoreProcess extends SimulatedProcess {
         }
 
         @Override
-        public void setState(String id, Member.State state) {
+        public void setState(String id, Member.State state, Consumer<Snapshot> check) {
             throw new UnsupportedOperationException();
         }
     }

@@ -17,6 +17,7 @@ import dev.weft.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,14 @@ final class SweeperTest {
         assertThatThrownBy(() -> replaceList(3, files.limit(10))).isInstanceOf(RemoteFailure.class);
 
         var sweepOrder = new SweepOrder(
-                1, new CollectionHorizon(advance(), Set.of(), 0), 0, List.of(), List.of(), Set.of(), Set.of());
+                1,
+                new CollectionHorizon(advance(), Set.of(), 0),
+                0,
+                List.of(),
+                List.of(),
+                Set.of(),
+                Set.of(),
+                Map.of());
         assertThatThrownBy(() -> node.rpc().call(node.self(), SweepOrder.RUN, sweepOrder, Duration.ofMinutes(1)))
                 .hasMessage("This node has another list of live files");
         assertThat(disk.names()).containsExactly(file.toString());
@@ -94,7 +102,8 @@ final class SweeperTest {
                 List.of(),
                 List.of(),
                 Set.of(),
-                Set.of());
+                Set.of(),
+                Map.of());
         node.rpc().call(node.self(), SweepOrder.RUN, sweepOrder, Duration.ofMinutes(1));
     }
 }

@@ -136,7 +136,7 @@ public final class ClusterValidator implements Validator {
                 "The held-out rows of model '%s' were drawn in %s",
                 recipe.model().name(), took);
         return store.writeManifest(
-                        lease, CopyPlacement.table(), new Manifest(files, Json.toBytes(new Contents(FORMAT, columns))))
+                        lease, CopyPlacement.upTo(3), new Manifest(files, Json.toBytes(new Contents(FORMAT, columns))))
                 .ref();
     }
 

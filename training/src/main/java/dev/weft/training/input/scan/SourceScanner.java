@@ -79,7 +79,7 @@ public final class SourceScanner {
                                 request.rankMax(),
                                 bytes -> store.write(
                                                 request.lease(),
-                                                CopyPlacement.table()
+                                                CopyPlacement.upTo(3)
                                                         .byKey(ThreadLocalRandom.current()
                                                                 .nextLong()),
                                                 bytes)

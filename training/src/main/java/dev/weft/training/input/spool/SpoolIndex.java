@@ -54,7 +54,7 @@ record SpoolIndex(
 
     FileRef write(Store store, Lease lease) {
         Manifest manifest = new Manifest(pieces.stream().map(SpoolPiece::file).toList(), Json.toBytes(this));
-        return store.writeManifest(lease, CopyPlacement.table(), manifest).ref();
+        return store.writeManifest(lease, CopyPlacement.upTo(3), manifest).ref();
     }
 
     /** The size of one copy of the spool. */

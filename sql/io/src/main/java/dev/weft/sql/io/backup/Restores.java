@@ -99,7 +99,8 @@ final class Restores extends OpenTransfers<Restores.Restore> {
 
     /** Places a restored file by a random key. Without one, every file would go to this gateway's own copy group. */
     private static CopyPlacement placementOf(Request request) {
-        return CopyPlacement.upTo(Integer.parseInt(request.parameters().get("copies")))
+        int copies = Integer.parseInt(request.parameters().get("copies"));
+        return (copies == CopyPlacement.table().copies() ? CopyPlacement.table() : CopyPlacement.upTo(copies))
                 .byKey(ThreadLocalRandom.current().nextLong());
     }
 

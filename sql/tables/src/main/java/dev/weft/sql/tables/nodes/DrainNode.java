@@ -3,10 +3,12 @@ package dev.weft.sql.tables.nodes;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.store.group.DrainRule;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
@@ -16,8 +18,10 @@ import java.util.List;
  * has a vote, so it goes only while it is down.
  *
  * @param node an id, an address, or the name of a machine that has one node
+ * @param forced whether the drain may leave fewer machines than files have copies
  */
-record DrainNode(Membership membership, Access access, String node, Member.State state) implements Command {
+record DrainNode(Membership membership, Access access, String node, Member.State state, boolean forced)
+        implements Command {
     @Override
     public List<ColumnMetadata> columns() {
         return List.of(new ColumnMetadata("node_id", VARCHAR));
@@ -38,7 +42,24 @@ record DrainNode(Membership membership, Access access, String node, Member.State
         if (member.gateway() && membership.isAlive(member.id()) && state == Member.State.DRAINING) {
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
-        membership.setState(member.id(), state);
+        if (state == Member.State.DRAINING && !forced) {
+            membership.setState(
+                    member.id(),
+                    state,
+                    snapshot -> requireEnoughMachines(
+                            snapshot, Member.in(snapshot, member.id()).orElseThrow()));
+        } else {
+            membership.setState(member.id(), state);
+        }
         return List.of(List.of(member.id()));
+    }
+
+    private void requireEnoughMachines(Snapshot snapshot, Member leaver) {
+        DrainRule.shortageWithout(leaver, snapshot, membership::isAlive).ifPresent(shortage -> {
+            throw new TrinoException(
+                    GENERIC_USER_ERROR,
+                    "Files have %d copies, and draining '%s' would leave only %d of the machines that store them up. Add a machine first, or accept fewer copies with DRAIN NODE '%s' FORCE, or weft drain --force"
+                            .formatted(shortage.copies(), node, shortage.machinesLeft(), node));
+        });
     }
 }

@@ -30,8 +30,9 @@ public record NodesExtension(Membership membership, Store store, Access access, 
         tokens.expect("NODE");
         String node = tokens.expect(Tokens.Kind.STRING, "a node's id, address or machine in quotes")
                 .text();
+        boolean forced = drain && tokens.accept("FORCE");
         tokens.expectEnd();
         return Optional.of(
-                new DrainNode(membership, access, node, drain ? Member.State.DRAINING : Member.State.ACTIVE));
+                new DrainNode(membership, access, node, drain ? Member.State.DRAINING : Member.State.ACTIVE, forced));
     }
 }

@@ -46,7 +46,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("free_bytes", BIGINT),
             new ColumnMetadata("missing_copies", BIGINT),
             new ColumnMetadata("trouble", VARCHAR),
-            new ColumnMetadata("gateway_seats", BIGINT));
+            new ColumnMetadata("gateway_seats", BIGINT),
+            new ColumnMetadata("kept_bytes", BIGINT));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -134,7 +135,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 NodeTrouble.of(membership, member.id())
                         .map(NodeTrouble::description)
                         .orElse(null),
-                member.gateway() ? membership.gatewaySeats() : null);
+                member.gateway() ? membership.gatewaySeats() : null,
+                disk.map(StoreStatus.Node::keptBytes).orElse(null));
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */

@@ -1,0 +1,67 @@
+package dev.weft.server.admin;
+
+import com.google.common.base.Splitter;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.store.FileRef;
+import dev.weft.store.node.FileSearch;
+import dev.weft.training.model.Models;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What would lack files if a recovery went on from some catalog.
+ *
+ * @param lacking one line for each table and model
+ * @param silentNodes may have those files
+ */
+record RecoveryCheck(List<String> lacking, List<String> silentNodes) {
+    /** The one field that is read of a table or a model, since the catalog may still be in an earlier format. */
+    private record Identified(String id) {}
+
+    static RecoveryCheck of(Snapshot catalog, Rpc nodes, List<Address> gateways) {
+        var search = new FileSearch(nodes, catalog, gateways);
+        List<Entry> withFiles = catalog.scan("").stream()
+                .filter(entry -> !entry.roots().isEmpty())
+                .toList();
+        search.seek(withFiles.stream().flatMap(entry -> rootsOf(entry).stream()).toList());
+
+        // The versions of a table or a model are recorded as KIND/ID/NUMBER.
+        Map<String, Integer> lackingVersionsById = new HashMap<>();
+        for (Entry entry : withFiles) {
+            List<String> path = Splitter.on('/').splitToList(entry.key());
+            if (path.size() == 3 && !search.foundAll(rootsOf(entry))) {
+                lackingVersionsById.merge(path.get(1), 1, Integer::sum);
+            }
+        }
+        List<String> lacking = new ArrayList<>();
+        for (Entry entry : catalog.scan("")) {
+            boolean table = Tables.isRelationKey(entry.key());
+            if (table || entry.key().startsWith(Models.PREFIX)) {
+                String name = table
+                        ? "table " + Tables.nameOf(entry.key())
+                        : "model " + entry.key().substring(Models.PREFIX.length());
+                int versions = lackingVersionsById.getOrDefault(
+                        Json.read(entry.json(), Identified.class).id(), 0);
+                if (!search.foundAll(rootsOf(entry))) {
+                    lacking.add(name);
+                } else if (versions > 0) {
+                    lacking.add("%s, in %d of its %sversions".formatted(name, versions, table ? "earlier " : ""));
+                }
+            }
+        }
+        return new RecoveryCheck(
+                lacking,
+                search.silentNodes().stream().map(Address::toString).sorted().toList());
+    }
+
+    private static List<FileRef> rootsOf(Entry entry) {
+        return entry.roots().stream().map(FileRef::parse).toList();
+    }
+}
