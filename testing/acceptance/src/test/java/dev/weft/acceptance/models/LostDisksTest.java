@@ -418,7 +418,7 @@ final class LostDisksTest {
         List<Path> copies = new ArrayList<>();
         for (LocalNode node : some.nodes()) {
             try (Stream<Path> paths = Files.list(node.dir().resolve("store"))) {
-                copies.addAll(paths.toList());
+                paths.filter(Files::isRegularFile).forEach(copies::add);
             }
         }
         return copies;

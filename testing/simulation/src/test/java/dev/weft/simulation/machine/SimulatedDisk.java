@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -62,6 +63,17 @@ public final class SimulatedDisk {
                 && inode == durableNames.get(name)
                 && !inode.rotten
                 && inode.cached == inode.durable;
+    }
+
+    /** Like {@link #keepsSafely}, but the file may be in any folder, or on its way to one. */
+    public boolean keepsSafelyAnywhere(String name) {
+        return !dead
+                && names.entrySet().stream()
+                        .filter(file ->
+                                file.getKey().equals(name) || file.getKey().endsWith("/" + name))
+                        .map(Map.Entry::getValue)
+                        .anyMatch(inode ->
+                                durableNames.containsValue(inode) && !inode.rotten && inode.cached == inode.durable);
     }
 
     public byte[] contents(String name) {

@@ -18,6 +18,7 @@ import dev.weft.store.lease.LeaseRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Uses one node's store as tables and training do, and checks what it gets. */
@@ -81,7 +82,7 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
                 world.count("read");
             } catch (UnreadableFileException e) {
                 boolean disksWereAway = !world.mislaid.isEmpty() || world.disksReturnedAt >= began;
-                assertThat(e.lost() && ledger.holds(pin) && !disksWereAway)
+                assertThat(e.lost() && ledger.holds(pin) && !disksWereAway && !ledger.awaitedKeptCopySince(file, began))
                         .as(e.getMessage())
                         .isFalse();
                 world.count("read refused as " + e.reason());
@@ -134,8 +135,14 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
     }
 
     private CopyPlacement anyPlacement() {
-        CopyPlacement placement = world.random.nextBoolean() ? CopyPlacement.table() : CopyPlacement.modelVersion();
+        CopyPlacement placement = world.random.nextBoolean() ? CopyPlacement.table() : twoCopies();
         return world.random.nextInt(4) == 0 ? placement.byKey(world.random.nextInt(3)) : placement;
+    }
+
+    /** Files with two copies stand for checkpoints where there are recoveries, and are otherwise kept like the rest. */
+    private CopyPlacement twoCopies() {
+        boolean checkpoint = world.withRecoveries && world.random.nextInt(4) == 0;
+        return checkpoint ? CopyPlacement.modelVersion() : new CopyPlacement(2, 2, OptionalLong.empty(), true);
     }
 
     private String anyTable() {

@@ -10,7 +10,10 @@ import dev.weft.store.lease.LeaseRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One schedule: some minutes of work under faults, in which no file may be lost, and then calm, in which all must heal. */
 final class StoreSimulation {
@@ -25,8 +28,8 @@ final class StoreSimulation {
     private final StoreLedger ledger;
     private boolean storming = true;
 
-    StoreSimulation(long seed) {
-        world = new StoreWorld(seed, this::boot);
+    StoreSimulation(long seed, boolean withRecoveries) {
+        world = new StoreWorld(seed, withRecoveries, this::boot);
         ledger = new StoreLedger(world);
     }
 
@@ -52,6 +55,11 @@ final class StoreSimulation {
             world.stragglers = false;
             world.scheduler.sleep(AFTERMATH.plus(HEALING));
             checkHealed();
+            world.wallClockSkip = StoreProcess.RETENTION.multipliedBy(2);
+            world.scheduler.sleep(Duration.ofSeconds(10));
+            world.nodes.stream()
+                    .filter(node -> !node.disk.dead)
+                    .forEach(node -> assertThat(node.disk.names()).noneMatch(StoreSimulation::isKept, "kept"));
         });
         world.counts.put("steps", (int) world.scheduler.steps());
         return world.counts;
@@ -73,7 +81,7 @@ final class StoreSimulation {
         while (true) {
             world.sleepUpTo(4);
             for (FileRef file : ledger.owed()) {
-                if (ledger.safeCopies(file).isEmpty()) {
+                if (ledger.safeCopies(file).isEmpty() && !awaitKeptCopy(file)) {
                     throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"
                             .formatted(
                                     world.now() / 1_000_000,
@@ -84,6 +92,28 @@ final class StoreSimulation {
                 }
             }
         }
+    }
+
+    /** Returns whether the file may rely on a kept copy, and has one. If that is on a node that has left, it is started. */
+    private boolean awaitKeptCopy(FileRef file) {
+        if (!ledger.mayAwaitKeptCopy(file)) {
+            return false;
+        }
+        world.count("wait for a kept copy");
+        Predicate<Node> hasIt = node -> node.disk.keepsSafelyAnywhere(file.toString());
+        if (Stream.concat(world.nodes.stream(), world.mislaid.stream()).anyMatch(hasIt)) {
+            return true;
+        }
+        Optional<Node> left = world.departed.stream().filter(hasIt).findFirst();
+        left.ifPresent(node -> {
+            world.bringBack(node);
+            world.count("leaver brought back");
+        });
+        return left.isPresent();
+    }
+
+    private static boolean isKept(String name) {
+        return name.startsWith("kept/");
     }
 
     private void checkHealed() {
@@ -109,7 +139,7 @@ final class StoreSimulation {
         for (Node node : world.nodes.stream().filter(node -> !node.disk.dead).toList()) {
             boolean stores =
                     Member.in(world.truth(), node.member.id()).orElseThrow().takesWork();
-            assertThat(node.disk.names())
+            assertThat(node.disk.names().stream().filter(name -> !isKept(name)))
                     .as("files on %s", node.member.id())
                     .containsExactlyInAnyOrderElementsOf(FileRef.names(committed.stream()
                             .filter(file -> stores && ledger.safeCopies(file).contains(node))

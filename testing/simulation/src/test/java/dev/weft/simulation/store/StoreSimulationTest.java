@@ -30,7 +30,7 @@ final class StoreSimulationTest {
 
     @Test
     void losesNothingUnderFaultsAndThenHeals() {
-        Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed).run());
+        Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed, false).run());
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("write", "read", "restore", "drop");
             assertThat(totals.keySet())
@@ -41,7 +41,22 @@ final class StoreSimulationTest {
     }
 
     @Test
+    void findsTheKeptFilesThatAnOldCatalogNames() {
+        Map<String, Long> totals = Seeds.run(Seeds.count(30), seed -> new StoreSimulation(seed, true).run());
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKeys("recovery", "wait for a kept copy");
+        }
+    }
+
+    /** In this schedule both copies that stay go bad in the seconds between their check and the end of a drain. */
+    @Test
+    void takesBackTheCopyOfALeaver() {
+        assertThat(new StoreSimulation(9306685, false).run()).containsKey("wait for a kept copy");
+    }
+
+    @Test
     void aSeedReplays() {
-        assertThat(new StoreSimulation(Seeds.FIRST).run()).isEqualTo(new StoreSimulation(Seeds.FIRST).run());
+        assertThat(new StoreSimulation(Seeds.FIRST, true).run())
+                .isEqualTo(new StoreSimulation(Seeds.FIRST, true).run());
     }
 }

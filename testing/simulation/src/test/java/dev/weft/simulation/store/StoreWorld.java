@@ -1,6 +1,8 @@
 package dev.weft.simulation.store;
 
 import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
@@ -11,8 +13,10 @@ import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.machine.SimulatedWorld;
 import dev.weft.simulation.time.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -42,6 +46,15 @@ final class StoreWorld extends SimulatedWorld {
     /** The nodes whose disks are not mounted just now, and for which empty ones stand in. */
     final List<Node> mislaid = new ArrayList<>();
 
+    /** The nodes that have drained and left, with their disks as they were. */
+    final List<Node> departed = new ArrayList<>();
+
+    /** Whether clients also write checkpoints, and the catalog is recovered from old copies. */
+    final boolean withRecoveries;
+
+    /** How far the wall clock has been put forward. */
+    Duration wallClockSkip = Duration.ZERO;
+
     /** When the last mislaid disks were put back. */
     long disksReturnedAt = -1;
 
@@ -57,8 +70,9 @@ final class StoreWorld extends SimulatedWorld {
     private final Consumer<StoreProcess> onBoot;
     private int names;
 
-    StoreWorld(long seed, Consumer<StoreProcess> onBoot) {
+    StoreWorld(long seed, boolean withRecoveries, Consumer<StoreProcess> onBoot) {
         super(new Random(seed), new Scheduler(new Random(~seed)));
+        this.withRecoveries = withRecoveries;
         this.onBoot = onBoot;
     }
 
@@ -67,7 +81,23 @@ final class StoreWorld extends SimulatedWorld {
     }
 
     TransactionOutcome apply(Transaction transaction) {
-        return catalog.apply(transaction).orElseThrow();
+        return decide(transaction).orElseThrow();
+    }
+
+    /** Decides nothing if the transaction is from before a recovery. */
+    Optional<TransactionOutcome> decide(Transaction transaction) {
+        return catalog.apply(transaction);
+    }
+
+    /** Goes on from these entries, in a new lineage. */
+    void recover(List<Entry> entries) {
+        long revision = truth().revision();
+        catalog.restore(new CatalogState.Image(revision, entries, Map.of()));
+        catalog.enter(Lineage.after(revision, Instant.EPOCH));
+    }
+
+    Instant wallClock() {
+        return Instant.EPOCH.plusNanos(now()).plus(wallClockSkip);
     }
 
     String newName(String kind) {
@@ -106,10 +136,21 @@ final class StoreWorld extends SimulatedWorld {
     /** Removes a drained node. A gateway gets a successor that stores nothing, since the catalog needs gateways and a leader. */
     void retire(Node node) {
         remove(node);
+        departed.add(node);
         if (node.member.gateway()) {
             Node successor = add(newName("m"), true, false);
             leader = leader == node ? successor : leader;
         }
+    }
+
+    /** Starts a worker on the disk of a node that has left, as an operator does who needs its copies. */
+    void bringBack(Node left) {
+        Member was = left.member;
+        var node = new Node(
+                new Member(was.id(), was.address(), was.machine(), was.rack(), false, true, 1, 1, Member.State.ACTIVE));
+        node.disk = left.disk;
+        departed.remove(left);
+        join(node, node.member);
     }
 
     void start(Node node) {
