@@ -1,5 +1,6 @@
 package dev.weft.cluster.base;
 
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,9 @@ public final class DiskRoom {
     }
 
     public long freeBytes() throws IOException {
-        return disk.emptyBytes() + yielding.stream().mapToLong(Yielding::bytes).sum();
+        // Some file systems call themselves endless.
+        return LongMath.saturatedAdd(
+                disk.emptyBytes(), yielding.stream().mapToLong(Yielding::bytes).sum());
     }
 
     /** Empties so many bytes of the disk if it can, and returns how many are empty then. */

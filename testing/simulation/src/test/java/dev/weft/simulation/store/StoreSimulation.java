@@ -55,11 +55,7 @@ final class StoreSimulation {
             world.stragglers = false;
             world.scheduler.sleep(AFTERMATH.plus(HEALING));
             checkHealed();
-            world.wallClockSkip = StoreProcess.RETENTION.multipliedBy(2);
-            world.scheduler.sleep(Duration.ofSeconds(10));
-            world.nodes.stream()
-                    .filter(node -> !node.disk.dead)
-                    .forEach(node -> assertThat(node.disk.names()).noneMatch(StoreSimulation::isKept, "kept"));
+            checkExpiry();
         });
         world.counts.put("steps", (int) world.scheduler.steps());
         return world.counts;
@@ -114,6 +110,21 @@ final class StoreSimulation {
 
     private static boolean isKept(String name) {
         return name.startsWith("kept/");
+    }
+
+    /** Kept copies go when their time is up, but for those of a group that a dead disk keeps from being whole. */
+    private void checkExpiry() {
+        world.wallClockSkip = StoreProcess.RETENTION.multipliedBy(2);
+        world.scheduler.sleep(Duration.ofSeconds(10));
+        assertThat(world.nodes.stream()
+                        .filter(node -> !node.disk.dead)
+                        .flatMap(node -> node.disk.names().stream())
+                        .filter(StoreSimulation::isKept)
+                        .map(name -> FileRef.parse(name.substring(name.lastIndexOf('/') + 1))))
+                .allMatch(
+                        file -> ledger.holders(file).stream()
+                                .anyMatch(holder -> world.find(holder.node()).orElseThrow().disk.dead),
+                        "spared");
     }
 
     private void checkHealed() {
