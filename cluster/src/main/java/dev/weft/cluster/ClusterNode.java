@@ -28,12 +28,12 @@ public interface ClusterNode extends AutoCloseable {
 
     /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
     static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
-        return new NetworkNode(settings, gatewayLinks, _ -> {});
+        return start(settings, gatewayLinks, _ -> {});
     }
 
     /** @param early adds the endpoints that must answer even while the node waits for the gateways */
-    static ClusterNode startServing(NodeSettings settings, Consumer<Rpc> early) {
-        return new NetworkNode(settings, UnaryOperator.identity(), early);
+    static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks, Consumer<Rpc> early) {
+        return new NetworkNode(settings, gatewayLinks, early);
     }
 
     String clusterId();

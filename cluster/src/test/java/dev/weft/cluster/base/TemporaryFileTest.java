@@ -58,6 +58,29 @@ final class TemporaryFileTest {
         }
     }
 
+    @Test
+    void filesThatYieldCountAsFreeAndGoOnlyAsTheirRoomIsNeeded(@TempDir Path directory) throws IOException {
+        long[] kept = {1000 * MEGABYTE};
+        var room = new DiskRoom(() -> FLOOR_BYTES + 1000 * MEGABYTE - kept[0] - file.size());
+        room.add(new DiskRoom.Yielding() {
+            @Override
+            public long bytes() {
+                return kept[0];
+            }
+
+            @Override
+            public long giveUp(long bytes) {
+                kept[0] -= bytes;
+                return bytes;
+            }
+        });
+        file = new TemporaryFile(directory.resolve("spill"), new DiskReserve(room));
+        while (file.size() < 40 * MEGABYTE) {
+            file.write(file.size(), ByteBuffer.allocate(MEGABYTE));
+        }
+        assertThat(kept[0]).isBetween(945L * MEGABYTE, 960L * MEGABYTE);
+    }
+
     private long freeBytes() {
         return FLOOR_BYTES + 20 * MEGABYTE - file.size();
     }

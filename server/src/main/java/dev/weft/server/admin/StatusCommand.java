@@ -76,10 +76,12 @@ public final class StatusCommand implements Callable<Integer> {
         int up = 0;
         int gateways = 0;
         long seats = 0;
+        long keptBytes = 0;
         while (nodes.next()) {
             up += nodes.getBoolean("serving") ? 1 : 0;
             gateways += nodes.getBoolean("gateway") ? 1 : 0;
             seats = Math.max(seats, nodes.getLong("gateway_seats"));
+            keptBytes += nodes.getLong("kept_bytes");
             rows.add(describe(nodes));
             if (nodes.getBoolean("gateway")
                     && !nodes.getBoolean("serving")
@@ -100,6 +102,9 @@ public final class StatusCommand implements Callable<Integer> {
         }
         new AlignedTable(NODE_COLUMNS, rows).print(out);
         out.printf("%n%d of %d nodes are up. %s%n", up, rows.size(), copies.summary());
+        if (keptBytes > 0) {
+            out.printf("%s of unneeded copies are kept for now, and count as free.%n", ByteSize.readable(keptBytes));
+        }
         copies.waits().forEach(wait -> out.println("Repair waits for " + wait + "."));
         troubles.forEach(out::println);
         return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();

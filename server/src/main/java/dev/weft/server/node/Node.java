@@ -40,6 +40,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Everything that runs in one process, started from the bottom up and closed from the top down. */
 final class Node implements AutoCloseable {
@@ -54,7 +55,7 @@ final class Node implements AutoCloseable {
         }
         FolderSync.run(settings.directory());
         StoreFolder files = own(StoreFolder.open(settings.directory(), retention));
-        cluster = own(ClusterNode.startServing(settings, files::serve));
+        cluster = own(ClusterNode.start(settings, UnaryOperator.identity(), files::serve));
         MountGuard.of(settings.directory()).note(cluster.self().id());
         if (cluster.self().gateway()) {
             Upgrade.complete(cluster.catalog());

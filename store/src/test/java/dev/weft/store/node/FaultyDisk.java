@@ -1,8 +1,10 @@
 package dev.weft.store.node;
 
+import dev.weft.cluster.base.DiskRoom;
 import dev.weft.store.disk.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** A real disk that can be told to be full, to fail its reads or its writes, or to run out of memory just after a rename. */
@@ -12,10 +14,16 @@ final class FaultyDisk implements Disk {
     volatile boolean failsWrites;
     volatile boolean runsOutOfMemory;
 
+    /** Whether other nodes have their directories on it too. */
+    volatile boolean shared;
+
+    volatile DiskRoom.Gauge room;
+
     private final Disk real;
 
     FaultyDisk(Disk real) {
         this.real = real;
+        this.room = real::freeBytes;
     }
 
     @Override
@@ -60,7 +68,12 @@ final class FaultyDisk implements Disk {
 
     @Override
     public long freeBytes() throws IOException {
-        return full ? 0 : real.freeBytes();
+        return full ? 0 : room.emptyBytes();
+    }
+
+    @Override
+    public OptionalLong device() {
+        return shared ? real.device() : OptionalLong.empty();
     }
 
     private static void failIf(boolean fails) throws IOException {

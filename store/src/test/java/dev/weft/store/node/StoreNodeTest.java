@@ -27,6 +27,7 @@ import dev.weft.store.StoreException.Reason;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.disk.DirectoryDisk;
+import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
@@ -35,8 +36,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -64,6 +65,7 @@ final class StoreNodeTest {
     private final List<Node> nodes = new ArrayList<>();
     private final Random random = new Random(1);
     private final byte[] bytes = new byte[3_500_000];
+    private Duration retention = Duration.ZERO;
 
     @TempDir
     Path directory;
@@ -310,9 +312,10 @@ final class StoreNodeTest {
 
     /** The first round begins the move, and in the second those who stay read their copies. */
     @Test
-    @KnownBug(value = "drain-trusts-copies-that-went-bad-after-their-check", failsWith = "a sound copy")
     void soDoesItIfTheOthersRotAfterTheyWereRead() throws IOException {
+        retention = Duration.ofDays(1);
         start(3);
+        Member leaver = self(2);
         runMaintenance();
         FileRef file = commit("t", CopyPlacement.table());
         byte[] sound = Files.readAllBytes(copy(0, file));
@@ -327,13 +330,14 @@ final class StoreNodeTest {
         flipBit(1, file, 3_000_000);
         runMaintenance();
 
-        List<byte[]> copies = new ArrayList<>();
-        for (int node : copiesOf(file)) {
-            copies.add(Files.readAllBytes(copy(node, file)));
-        }
-        assertThat(copies.stream().anyMatch(copy -> Arrays.equals(copy, sound)))
-                .as("a sound copy")
-                .isTrue();
+        assertThat(Member.in(cluster.catalog().snapshot(), leaver.id())).isEmpty();
+        assertThatThrownBy(() -> store(0).readAll(file)).isInstanceOf(LostFileException.class);
+
+        nodes.set(2, open(cluster.start(leaver)));
+        runMaintenance();
+
+        assertThat(copy(0, file)).hasBinaryContent(sound);
+        assertThat(copy(1, file)).hasBinaryContent(sound);
     }
 
     @Test
@@ -1407,7 +1411,11 @@ final class StoreNodeTest {
     private Node open(ClusterNode node) throws IOException {
         Path path = directory.resolve(node.self().id());
         var disk = new FaultyDisk(new DirectoryDisk(path));
-        return new Node(node, new StoreNode(node, disk, Runnable::run, random), path, disk);
+        return new Node(
+                node,
+                new StoreNode(node, new KeptCopies(disk, retention, InstantSource.system()), Runnable::run, random),
+                path,
+                disk);
     }
 
     /** As many rounds as the longest chain of consequences takes. */

@@ -246,12 +246,6 @@ public final class LocalCluster implements AutoCloseable {
             return this;
         }
 
-        /** Has the nodes delete a table's files as soon as nothing needs them. */
-        public Builder noRetention() {
-            environment.put("WEFT_RETENTION", "0s");
-            return this;
-        }
-
         /** Any other options of {@code weft local start}. */
         public Builder options(String... words) {
             options.addAll(List.of(words));

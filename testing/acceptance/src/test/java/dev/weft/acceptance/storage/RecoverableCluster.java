@@ -10,6 +10,7 @@ import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
@@ -24,10 +25,9 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
-import dev.weft.store.disk.DirectoryDisk;
+import dev.weft.store.node.StoreFolder;
 import dev.weft.store.node.StoreNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,12 +35,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -74,8 +76,13 @@ abstract class RecoverableCluster {
         nodes.values().forEach(CompletableFuture::join);
     }
 
-    /** The first two gateways lose their disks. The third is started if it is down. */
     void recoverFromTheThirdGateway() throws IOException {
+        loseTheFirstTwoGateways();
+        recover();
+    }
+
+    /** They lose their disks. The third is started if it is down. */
+    void loseTheFirstTwoGateways() throws IOException {
         stop(0, 1);
         for (int lost = 0; lost < 2; lost++) {
             MoreFiles.deleteRecursively(directory(lost), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -84,6 +91,22 @@ abstract class RecoverableCluster {
         launch(IntStream.range(0, 3)
                 .filter(number -> !nodes.containsKey(number))
                 .toArray());
+    }
+
+    /** The option with which {@code weft recover} names the gateways. */
+    String gatewaysOption() {
+        return "--gateways=" + gateways.stream().map(Address::toString).collect(Collectors.joining(","));
+    }
+
+    Optional<Snapshot> preview() {
+        return CatalogRecovery.preview(gateways, Secret.NONE, false);
+    }
+
+    boolean isWaiting(int number) {
+        return !nodes.get(number).isDone();
+    }
+
+    void recover() {
         await("the recovery", () -> {
             if (nodes.values().stream().allMatch(CompletableFuture::isDone)) {
                 return true;
@@ -163,18 +186,20 @@ abstract class RecoverableCluster {
 
     private Node start(int number) {
         Path directory = directory(number);
+        StoreFolder files = StoreFolder.open(directory, retention());
         ClusterNode cluster = ClusterNode.start(
                 NodeSettings.builder(directory, gateways, ports.first() + number)
                         .machine("machine-" + number)
                         .computes(number >= WORKER)
                         .build(),
-                Links::new);
-        try {
-            var disk = new DirectoryDisk(directory.resolve("store"));
-            return new Node(cluster, new StoreNode(cluster, disk, Thread::startVirtualThread, new Random()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+                Links::new,
+                files::serve);
+        return new Node(cluster, new StoreNode(cluster, files.kept(), Thread::startVirtualThread, new Random()));
+    }
+
+    /** Nothing is kept unless a test says so, since that would hide a file that was collected too soon. */
+    Duration retention() {
+        return Duration.ZERO;
     }
 
     void stop(int... numbers) {

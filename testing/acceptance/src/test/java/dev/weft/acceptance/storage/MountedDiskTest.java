@@ -1,0 +1,122 @@
+package dev.weft.acceptance.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.PortRange;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster of one node, with the default retention, on a small disk that is mounted where only this test sees it. */
+final class MountedDiskTest {
+    /** About 65 MB, of which the disk holds one beside its reserve, and not two. */
+    private static final String ROWS = """
+            SELECT a * 1000 + b AS id, sha512(to_big_endian_64(a * 1000 + b)) AS noise
+            FROM UNNEST(sequence(1, 1000)) x(a), UNNEST(sequence(1, 1000)) y(b)""";
+
+    private final PortRange ports = PortRange.claim(1);
+    private final List<Process> namespace = new ArrayList<>();
+    private Path dir;
+    private Path disk;
+
+    @BeforeEach
+    void makeANamespace(@TempDir Path temporary) throws IOException {
+        dir = temporary.toRealPath();
+        disk = Files.createDirectory(dir.resolve("disk"));
+        assumeTrue(
+                Command.run("sh", "-c", "command -v nsenter && unshare -rm mount -t tmpfs none \"$0\"", disk.toString())
+                                .exitCode()
+                        == 0,
+                "This machine lets no test mount a disk");
+        // The shell ends with its input, and so with this process.
+        namespace.add(new ProcessBuilder("unshare", "-rm", "sh", "-c", "echo; read line").start());
+        assertThat(namespace.getFirst().getInputStream().read()).isEqualTo('\n');
+    }
+
+    @AfterEach
+    void stop() {
+        if (!namespace.isEmpty()) {
+            local("stop");
+            namespace.getFirst().destroy();
+        }
+        ports.close();
+    }
+
+    @Test
+    void keptFilesGiveWayAndTheNodeStartsOnlyWhileADiskIsMounted() {
+        mountAnEmptyDisk();
+        start().orThrow();
+        try (Sql sql = connect()) {
+            sql.execute("CREATE TABLE first AS " + ROWS);
+            Await.until(
+                    "its bytes are counted", () -> sql.longValue("SELECT stored_bytes FROM system.nodes") > 60 << 20);
+            long free = sql.longValue("SELECT free_bytes FROM system.nodes");
+            assertThat(free - (256 << 20)).as("the room above the reserve").isLessThan(60 << 20);
+
+            sql.execute("DROP TABLE first");
+            Await.until(
+                    "its files are kept, and their room counts as free",
+                    () -> sql.longValue(
+                                    "SELECT count_if(stored_bytes = 0 AND kept_bytes > 60e6 AND free_bytes > %d + 60e6) FROM system.nodes"
+                                            .formatted(free))
+                            == 1);
+            sql.execute("CREATE TABLE second AS " + ROWS);
+            assertThat(sql.longValue("SELECT count(noise) FROM second")).isEqualTo(1_000_000);
+        }
+        local("stop").orThrow();
+
+        inside("umount", "--lazy", disk.toString()).orThrow();
+        Command refused = start();
+        assertThat(refused.err()).contains("is not mounted at " + disk, "If it is gone for good", "delete " + dir);
+        assertThat(disk.resolve("node-0/cluster")).doesNotExist();
+
+        mountAnEmptyDisk();
+        start().orThrow();
+        try (Sql sql = connect()) {
+            assertThat(sql.column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    private void mountAnEmptyDisk() {
+        inside("mount", "-t", "tmpfs", "-o", "size=380m", "none", disk.toString())
+                .orThrow();
+    }
+
+    private Sql connect() {
+        return Sql.connect("jdbc:trino://127.0.0.1:%d/weft/main".formatted(ports.first()));
+    }
+
+    private Command start() {
+        return local("start", "--nodes=1", "--memory=1800M", "--port=" + ports.first());
+    }
+
+    private Command local(String... arguments) {
+        List<String> words = new ArrayList<>(List.of(Distribution.launcher().toString(), "local"));
+        words.addAll(List.of(arguments));
+        words.add("--dir=" + disk);
+        return inside(words.toArray(String[]::new));
+    }
+
+    private Command inside(String... command) {
+        List<String> words = new ArrayList<>(List.of(
+                "nsenter",
+                "--user",
+                "--mount",
+                "--preserve-credentials",
+                "--target=" + namespace.getFirst().pid()));
+        words.addAll(List.of(command));
+        return Command.run(words, Map.of("XDG_STATE_HOME", dir.resolve("state").toString(), "WEFT_RETENTION", ""));
+    }
+}
