@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.node.Retention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,6 +71,9 @@ public final class LocalCommand {
         @Option(names = "--threads", paramLabel = "T", description = "Training threads of each node.")
         private Integer threads;
 
+        @Option(names = "--retention", paramLabel = "TIME", description = Retention.HELP)
+        private String retention;
+
         /**
          * Encryption is off because these nodes talk only over loopback, and it made a job 4% slower. Turn it on to try
          * or to measure an encrypted cluster. See journal/tls-links.md.
@@ -120,7 +124,10 @@ public final class LocalCommand {
                     memory != null ? memory.bytes() : base.memoryBytes(),
                     requireNonNullElse(coresPerNode, base.coresPerNode()),
                     requireNonNullElse(threads, base.threads()),
-                    encrypt || base.encrypt());
+                    encrypt || base.encrypt(),
+                    Optional.ofNullable(retention).or(base::retention));
+            // A mistake must be refused before it is remembered.
+            Retention.of(settings.retention().orElse(null));
             saved.ifPresent(settings::checkMayReplace);
             return settings;
         }

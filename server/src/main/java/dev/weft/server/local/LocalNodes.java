@@ -231,6 +231,7 @@ public final class LocalNodes {
         if (settings.dedicated() && index < settings.gateways()) {
             command.add("--dedicated");
         }
+        settings.retention().ifPresent(time -> command.add("--retention=" + time));
         if (settings.encrypt()) {
             command.add("--encrypt");
         }

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param memoryBytes for each node, or 0 for a share of the machine
  * @param coresPerNode 0 for no pinning
  * @param threads for each node, or 0 for a share of the cores
+ * @param retention as it was typed, if it was
  */
 public record LocalSettings(
         int format,
@@ -25,7 +26,8 @@ public record LocalSettings(
         long memoryBytes,
         int coresPerNode,
         int threads,
-        boolean encrypt) {
+        boolean encrypt,
+        Optional<String> retention) {
     static final int FORMAT = 1;
 
     /** A node's further ports lie this far apart, so more nodes would collide. */
@@ -43,7 +45,7 @@ public record LocalSettings(
     }
 
     public static LocalSettings of(int nodes, int port) {
-        return new LocalSettings(FORMAT, nodes, nodes < 3 ? 1 : 3, port, false, 0, 0, 0, false);
+        return new LocalSettings(FORMAT, nodes, nodes < 3 ? 1 : 3, port, false, 0, 0, 0, false, Optional.empty());
     }
 
     static Optional<LocalSettings> read(Path dir) throws IOException {

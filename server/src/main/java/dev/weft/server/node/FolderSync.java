@@ -41,6 +41,7 @@ final class FolderSync {
     }
 
     private final Syncer syncer;
+    private final Set<Long> triedDevices = new HashSet<>();
     private final Set<Long> syncedDevices = new HashSet<>();
     private int singleSyncs;
 
@@ -97,7 +98,7 @@ final class FolderSync {
                 if (syncedDevices.contains(device)) {
                     return;
                 }
-                if (singleSyncs >= SINGLE_SYNCS_MAX && syncer.syncAllBeside(folder)) {
+                if (singleSyncs >= SINGLE_SYNCS_MAX && triedDevices.add(device) && syncer.syncAllBeside(folder)) {
                     syncedDevices.add(device);
                     return;
                 }

@@ -2,7 +2,6 @@ package dev.weft.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.Strings;
 import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
@@ -89,11 +88,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "T", description = "How many cores to keep busy. Default: all.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
-    @Option(
-            names = "--retention",
-            paramLabel = "TIME",
-            description =
-                    "How long tables' unneeded files are kept while there is room, such as 12h or 0s. Default: WEFT_RETENTION, or 1d.")
+    @Option(names = "--retention", paramLabel = "TIME", description = Retention.HELP)
     private String retention;
 
     @Option(
@@ -120,7 +115,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .memoryBytes(resources.memoryBytes())
                 .build();
         PrintStream terminal = System.err;
-        Duration keptFor = retention();
+        Duration keptFor = Retention.of(retention);
         MountGuard.of(settings.directory()).check(settings.recordedNodeId());
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
@@ -142,20 +137,6 @@ public final class NodeCommand implements Callable<Integer> {
         }
         Thread.currentThread().join();
         return 0;
-    }
-
-    private Duration retention() {
-        String text = retention != null ? retention : Strings.emptyToNull(System.getenv("WEFT_RETENTION"));
-        try {
-            return text == null
-                    ? Duration.ofDays(1)
-                    : io.airlift.units.Duration.valueOf(text).toJavaTime();
-        } catch (IllegalArgumentException | ArithmeticException e) {
-            throw new SettingsException(
-                    "%s is '%s', and must be a time with its unit, such as 0s, 30m, 12h or 7d"
-                            .formatted(retention != null ? "--retention" : "WEFT_RETENTION", text),
-                    e);
-        }
     }
 
     private NodeSettings.Builder settings() {

@@ -126,9 +126,10 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
     /** Deletes some of the copies whose time is up, but none of these groups. */
     public synchronized void expire(Set<Integer> sparedGroups, int countMax) {
         long due = retention.isZero() ? Long.MAX_VALUE : now() - retention.toSeconds();
+        forgetEmptyBatches();
         long after = count() - countMax;
         for (Batch batch : List.copyOf(batches.headMap(due, true).values())) {
-            if (batch.groups.isEmpty() || !sparedGroups.containsAll(batch.groups.elementSet())) {
+            if (!sparedGroups.containsAll(batch.groups.elementSet())) {
                 delete(batch, file -> !sparedGroups.contains(file.group()), () -> count() <= after);
             }
         }
@@ -234,6 +235,18 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
             log.warn("Cannot delete the files in %s: %s", batch.folder(), e);
         }
         return freed;
+    }
+
+    private void forgetEmptyBatches() {
+        for (Batch batch : List.copyOf(batches.values())) {
+            try (Stream<FileRef> files = filesOf(batch)) {
+                if (files.findAny().isEmpty()) {
+                    forget(batch);
+                }
+            } catch (IOException | UncheckedIOException e) {
+                log.debug(e, "Cannot look into %s", batch.folder());
+            }
+        }
     }
 
     /** The batch may still count copies, if an operator has deleted those. */

@@ -106,13 +106,25 @@ final class KeptFilesTest {
     }
 
     @Test
+    void keptFilesThatAnOperatorDeletesAreNotCountedAsFreeTwice() throws IOException {
+        start(1);
+        commit("t", CopyPlacement.table());
+        drop("t");
+
+        MoreFiles.deleteRecursively(nodes.getFirst().directory().resolve("kept"), RecursiveDeleteOption.ALLOW_INSECURE);
+        runMaintenance();
+
+        assertThat(store(0).status().nodes()).singleElement().matches(node -> node.keptBytes() == 0);
+    }
+
+    @Test
     void aRecoveredCatalogFindsItsTableAtOnceThoughTheGroupWasGivenUp() throws IOException {
         start(3);
         Table table = commit("t", CopyPlacement.table());
         Snapshot old = cluster.catalog().snapshot();
         drop("t");
-        for (int step = 0; step < 2; step++) {
-            clock.sleep(Duration.ofMinutes(11));
+        for (int step = 0; step < 70; step++) {
+            clock.sleep(Duration.ofSeconds(10));
             runMaintenance();
         }
         assertThat(cluster.catalog().snapshot().scan(CopyGroup.PREFIX)).isEmpty();

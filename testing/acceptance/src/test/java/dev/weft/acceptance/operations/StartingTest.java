@@ -72,6 +72,7 @@ final class StartingTest {
     @ValueSource(
             strings = {
                 "--threads=0",
+                "--retention=7",
                 "--memory=500M",
                 "--port=99999",
                 "--gateways=127.0.0.1:1,127.0.0.1:2",
