@@ -1,20 +1,20 @@
-# A recovery from an old, damaged or half-filled disk can name files that were deleted
+# A recovery from an old, damaged or half-filled disk named files that were deleted, and said nothing
 
 - **Area:** catalog
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `OldDiskRecoveryTest.theFileThatTheRecoveredCatalogNamesIsStillThere`
-- **Known issue:** If `weft recover` goes on from an old copy of a gateway's disk, a damaged log, or the part that an empty gateway had been sent, tables and models that have changed since may fail to be read. Restore those from a backup.
+- **Test:** `OldDiskRecoveryTest.theFileThatTheRecoveredCatalogNamesIsStillThereOrTheOperatorIsAsked`, `KeptFilesTest`, `StoreSimulationTest.findsTheKeptFilesThatAnOldCatalogNames`
 
-**How it showed.** The documents admitted it. In the test, a gateway's disk is copied, a file is dropped and deleted, and the catalog is recovered from the copy. It names the file, which no node has. The read fails, and no answer is wrong.
+**How it showed.** A gateway's disk is copied, a table is dropped and its file deleted, and the catalog is recovered from the copy. It names the file, which no node has. The read fails, and no answer is wrong.
 
-**Cause.** Files are [kept for the catalog that each gateway has](recover-found-its-files-collected.md), but not for every one that it has ever had.
+**Cause.** Files are [kept for the catalog that each gateway has](recover-found-its-files-collected.md), but not for every one that it has ever had. Nobody tells the cluster that a disk is copied.
 
-**Fix.** None is possible. Nobody tells the cluster that a disk is copied, so until the recovery this is step for step the history of a sound cluster, in which a drop must free its space. A log can likewise be cut, or a filling broken off, at any revision.
-To be ready for all of them the cluster would have to keep every file for ever. Refusing such a catalog would lose the tables that have not changed, too. What could be done was to [prefer a whole catalog](half-filled-gateway-passed-for-a-whole-one.md) to a half-filled one.
+**Fix.** We first wrote that none was possible, because a drop must free its space. It need only free it for whoever wants it. Tables' unneeded files are now [kept for a day](../kept-files.md) in room that counts as free, and a recovered catalog takes them back.
+Before it goes on, `weft recover` looks for that catalog's files on all disks, lists the tables and models that would lack some, and asks.
 
-**Cost.** None.
+**What is left.** A catalog that is older than a day, or than what the disks had room for, still names deleted files, and so does any that names superseded checkpoints. The operator is told which, and chooses.
+The list goes by the length of each data file and does not read it. It cannot ask nodes that joined after that catalog, so it may name a table that turns out whole.
 
-**Second look.** By reading, the argument holds. The known issue was too narrow, since a damaged log or an old copy that is the newest is chosen even beside a whole catalog.
+**Cost.** Disks look fuller to `df`, and a dropped table's bytes stay on them for a day.

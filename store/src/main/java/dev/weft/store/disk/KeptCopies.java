@@ -250,7 +250,7 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
     }
 
     /** The batch may still count copies, if an operator has deleted those. */
-    private void forget(Batch batch) throws IOException {
+    private synchronized void forget(Batch batch) throws IOException {
         bytes -= batch.bytes;
         batches.remove(batch.closesAt);
         disk.delete(batch.folder());
@@ -263,7 +263,7 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
         return disk.list(batch.folder()).map(LocalCopies::recognize).flatMap(Optional::stream);
     }
 
-    private void count(Batch batch, FileRef file, int change) {
+    private synchronized void count(Batch batch, FileRef file, int change) {
         batch.groups.setCount(file.group(), Math.max(0, batch.groups.count(file.group()) + change));
         batch.bytes += change * bytesOnDisk(file);
         bytes += change * bytesOnDisk(file);

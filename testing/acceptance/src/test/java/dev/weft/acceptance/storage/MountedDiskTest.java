@@ -28,21 +28,14 @@ final class MountedDiskTest {
 
     private final PortRange ports = PortRange.claim(1);
     private final List<Process> namespace = new ArrayList<>();
+    private boolean hasOwnUsers;
     private Path dir;
     private Path disk;
 
     @BeforeEach
-    void makeANamespace(@TempDir Path temporary) throws IOException {
+    void makeTheMountPoint(@TempDir Path temporary) throws IOException {
         dir = temporary.toRealPath();
         disk = Files.createDirectory(dir.resolve("disk"));
-        assumeTrue(
-                Command.run("sh", "-c", "command -v nsenter && unshare -rm mount -t tmpfs none \"$0\"", disk.toString())
-                                .exitCode()
-                        == 0,
-                "This machine lets no test mount a disk");
-        // The shell ends with its input, and so with this process.
-        namespace.add(new ProcessBuilder("unshare", "-rm", "sh", "-c", "echo; read line").start());
-        assertThat(namespace.getFirst().getInputStream().read()).isEqualTo('\n');
     }
 
     @AfterEach
@@ -55,7 +48,9 @@ final class MountedDiskTest {
     }
 
     @Test
-    void keptFilesGiveWayAndTheNodeStartsOnlyWhileADiskIsMounted() {
+    void keptFilesGiveWayAndTheNodeStartsOnlyWhileADiskIsMounted() throws IOException {
+        assumeTrue(succeeds("unshare -rm mount -t tmpfs none \"$0\""), "This machine lets no test mount a disk");
+        makeANamespace("-rm");
         mountAnEmptyDisk();
         start().orThrow();
         try (Sql sql = connect()) {
@@ -89,6 +84,42 @@ final class MountedDiskTest {
         }
     }
 
+    /** The file system is told to write nothing by itself for ten minutes. */
+    @Test
+    void aFolderThatWasCopiedIntoPlaceSurvivesALossOfPower() throws IOException {
+        assumeTrue(
+                succeeds("command -v xfs_io && truncate -s 1G \"$0.image\" && mkfs.ext4 -q \"$0.image\""
+                        + " && unshare -m mount -o loop \"$0.image\" \"$0\""),
+                "Cutting a disk's power takes root, e2fsprogs and xfsprogs");
+        makeANamespace("-m");
+        String mount = "mount -o loop,commit=600 \"$0.image\" \"$0\"";
+        shell(mount + "; mkdir -p \"$0/node-0/logs\"; echo copied > \"$0/node-0/logs/earlier.log\"");
+        start().orThrow();
+
+        shell("kill -9 $(cat \"$0/node-0.pid\"); xfs_io -x -c shutdown \"$0\"");
+        Await.until(
+                "the node has ended", () -> inside("umount", disk.toString()).exitCode() == 0);
+
+        assertThat(shell(mount + "; cat \"$0/node-0/logs/earlier.log\"")).isEqualTo("copied\n");
+    }
+
+    private boolean succeeds(String script) {
+        return Command.run("sh", "-c", "command -v nsenter && " + script, disk.toString())
+                        .exitCode()
+                == 0;
+    }
+
+    /** Its shell ends with its input, and so with this process. */
+    private void makeANamespace(String kinds) throws IOException {
+        namespace.add(new ProcessBuilder("unshare", kinds, "sh", "-c", "echo; read line").start());
+        assertThat(namespace.getFirst().getInputStream().read()).isEqualTo('\n');
+        hasOwnUsers = kinds.contains("r");
+    }
+
+    private String shell(String script) {
+        return inside("sh", "-ec", script, disk.toString()).orThrow().out();
+    }
+
     private void mountAnEmptyDisk() {
         inside("mount", "-t", "tmpfs", "-o", "size=380m", "none", disk.toString())
                 .orThrow();
@@ -112,10 +143,12 @@ final class MountedDiskTest {
     private Command inside(String... command) {
         List<String> words = new ArrayList<>(List.of(
                 "nsenter",
-                "--user",
                 "--mount",
                 "--preserve-credentials",
                 "--target=" + namespace.getFirst().pid()));
+        if (hasOwnUsers) {
+            words.add("--user");
+        }
         words.addAll(List.of(command));
         return Command.run(words, Map.of("XDG_STATE_HOME", dir.resolve("state").toString(), "WEFT_RETENTION", ""));
     }

@@ -1,0 +1,31 @@
+# Telling a disk that is not mounted from one that was replaced
+
+## The problem
+
+Both give a node an empty folder. After a replacement it should rejoin with no operator. Beneath a missing mount it must not, because it takes writes there that the disk [later hides](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md), and a cluster of one node founds a new, empty database.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Judgement |
+|---|---|
+| Refuse every empty folder at a member's address | Costs a command for each dead disk |
+| Record the mount point in the catalog | Survives a new container. But a single node, or gateways that all boot without their disks, have no catalog to ask, and a gateway has voted before it can read it |
+| A marker in the folder beneath | It cannot be written while the disk covers it |
+| A marker beside the mount point | That folder is usually root's |
+| **A note in the user's state folder** | Chosen. It works for every kind of node, before any network |
+| **`/etc/fstab`** | Chosen as well. It needs no earlier start and nothing writable, so it covers a first boot and a unit that allows no note |
+
+## The rule
+
+Each start notes the mount points under which the folder and its `store` lie, unless both are `/`. A start is refused if the path now falls through to a file system above that mount point. Any disk that is mounted there passes, and so does a link that was turned to another disk.
+A folder that names the noted node passes too, since its files were moved on purpose. Asking only whether the folder is empty would have let in what an earlier stand-in left beneath.
+
+The way out is to delete the note, which the error names. A flag would end up in `node.conf` and switch the guard off for good. The exit status is 1, so systemd keeps trying, and the node starts by itself once the disk is mounted.
+
+Mount points come from `/proc/self/mounts`, because comparing devices would miss a bind mount. The systemd unit hides homes and `/var/tmp`, and its one state directory was the data folder itself, so it has gained a second.
+
+## What it does not catch
+
+A container that is made anew without its volume has neither note nor `fstab`, and rejoins. The launcher makes an empty `jvm-temp` beneath the mount point before the check.
