@@ -10,19 +10,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 70 bytes
+ * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 120 bytes
  * for each input, so it belongs in a file rather than in the catalog.
  *
  * @param rows how many rows it was fitted to
  * @param skippedRows how many more were left out for their NULL label
  * @param storedRows how many the source's tables held then, from which its later size can be guessed
- * @param exampleBytes about how large a spooled example was then, which decides how the rows are shuffled. It is 0 in an
- *     encoding from before spools were sparse, whose model keeps the shuffle of that time
+ * @param exampleBytes about how large a spooled example was then, or 0 if that was not recorded
  * @param reports what the fitting found in each column; none for a model that is older than these
  * @param sampleWeight the column that says how much each row counts in the loss
- * @param copies how a holdout treats the copies of a row
- * @param exactHashes whether rows are hashed with every digit of their decimals and timestamps. An older model keeps the hashes
- *     that round them, and with those its batches
+ * @param exactHashes false if its holdout was split by rounded decimals and timestamps, and with all copies of a row on one side.
+ *     Such a model is not trained where that would move a row
  */
 public record Encoding(
         List<Feature> features,
@@ -35,22 +33,20 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
-        Copies copies,
         boolean exactHashes) {
-    /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
+    /** The category that stands for rare and unseen values in {@link #inputs}. */
     public static final String OTHER = "(other)";
+
+    /** Stands in {@link #inputs} for the rows in which a column is NULL. */
+    public static final String NULL = "(null)";
+
+    /** Stands in {@link #inputs} for the rows in which a bag has no term that counts. */
+    public static final String NO_TERMS = "(no terms)";
 
     /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
     public static final String NO_KEY = "(no key)";
 
     private static final int TERMS_GUESS = 32;
-
-    public enum Copies {
-        /** They are on one side, and are drawn together or not at all. A model that is older than the other rule has this one. */
-        TOGETHER,
-        /** Each is a row of its own. */
-        NUMBERED
-    }
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -65,7 +61,6 @@ public record Encoding(
 
     public Encoding {
         reports = Objects.requireNonNullElse(reports, List.of());
-        copies = Objects.requireNonNullElse(copies, Copies.TOGETHER);
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
@@ -80,7 +75,21 @@ public record Encoding(
                 exampleBytes,
                 reports,
                 sampleWeight,
-                copies,
+                exactHashes);
+    }
+
+    public Encoding withReports(List<ColumnReport> others) {
+        return new Encoding(
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                others,
+                sampleWeight,
                 exactHashes);
     }
 
@@ -89,10 +98,7 @@ public record Encoding(
         return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
     }
 
-    /**
-     * The usual size of a spooled example. Unlike {@link #exampleBytes}, this is known for every encoding, and decides
-     * nothing but how much is sampled at once.
-     */
+    /** The usual size of a spooled example, which decides into how many segments the rows are shuffled. */
     public int typicalExampleBytes() {
         return exampleBytes > 0
                 ? exampleBytes
@@ -129,8 +135,9 @@ public record Encoding(
     public long vectorBytes() {
         return Float.BYTES
                 * features.stream()
-                        .filter(Feature.Vector.class::isInstance)
-                        .mapToLong(Feature::width)
+                        .mapToLong(feature -> feature instanceof Feature.Vector vector
+                                ? vector.elements().size()
+                                : 0)
                         .sum();
     }
 
@@ -146,18 +153,7 @@ public record Encoding(
     /** The form in which an encoding leaves the database. The count of the stored rows includes those that a view hides. */
     public Encoding withoutStoredRows() {
         return new Encoding(
-                features,
-                target,
-                id,
-                rows,
-                skippedRows,
-                0,
-                holdout,
-                exampleBytes,
-                reports,
-                sampleWeight,
-                copies,
-                exactHashes);
+                features, target, id, rows, skippedRows, 0, holdout, exampleBytes, reports, sampleWeight, exactHashes);
     }
 
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
@@ -195,7 +191,6 @@ public record Encoding(
                 exampleBytes,
                 other.reports,
                 sampleWeight,
-                copies,
                 exactHashes);
     }
 
@@ -216,29 +211,48 @@ public record Encoding(
         List<Input> inputs = new ArrayList<>();
         for (Feature feature : features) {
             switch (feature) {
-                case Feature.Numeric(var column, var scaling) -> addScaled(inputs, column, Optional.empty(), scaling);
-                case Feature.Moment(var column, var scaling, var cycles, boolean cyclesOnly) -> {
-                    if (!cyclesOnly) {
-                        addScaled(inputs, column, Optional.empty(), scaling);
-                    }
-                    for (CalendarCycle cycle : cycles) {
-                        String name = cycle.name().toLowerCase(Locale.ROOT);
-                        addPlain(inputs, column, List.of("sin(" + name + ")", "cos(" + name + ")"));
-                    }
+                case Feature.Numeric(var column, var scaling, boolean flagsNull) -> {
+                    addScaled(inputs, column, Optional.empty(), scaling);
+                    addPlain(inputs, column, flagsNull ? List.of(NULL) : List.of());
                 }
-                case Feature.Vector(var column, var elements) -> {
+                case Feature.Moment moment -> {
+                    if (!moment.cyclesOnly()) {
+                        addScaled(inputs, moment.column(), Optional.empty(), moment.scaling());
+                    }
+                    for (CalendarCycle cycle : moment.cycles()) {
+                        String name = cycle.name().toLowerCase(Locale.ROOT);
+                        addPlain(inputs, moment.column(), List.of("sin(" + name + ")", "cos(" + name + ")"));
+                    }
+                    addPlain(inputs, moment.column(), moment.flagsNull() ? List.of(NULL) : List.of());
+                }
+                case Feature.Vector(var column, var elements, var flagged) -> {
                     for (int element = 0; element < elements.size(); element++) {
                         addScaled(inputs, column, Optional.of(Integer.toString(element + 1)), elements.get(element));
                     }
+                    addPlain(
+                            inputs,
+                            column,
+                            flagged.stream()
+                                    .map(element -> (element + 1) + " " + NULL)
+                                    .toList());
                 }
-                case Feature.Category(var column, var values) -> {
-                    addPlain(inputs, column, values);
-                    addPlain(inputs, column, List.of(OTHER));
+                case Feature.Category category -> {
+                    addPlain(inputs, category.column(), category.values());
+                    addPlain(inputs, category.column(), category.flagsNull() ? List.of(OTHER, NULL) : List.of(OTHER));
                 }
                 case Feature.Embedded embedded -> addPlain(inputs, embedded.column(), List.of(NO_KEY));
-                case Feature.Bag(var column, var terms) -> {
-                    addPlain(inputs, column, terms);
-                    addPlain(inputs, column, List.of(OTHER));
+                case Feature.Bag bag -> {
+                    for (int term = 0; term <= bag.terms().size(); term++) {
+                        addScaled(
+                                inputs,
+                                bag.column(),
+                                Optional.of(
+                                        term < bag.terms().size() ? bag.terms().get(term) : OTHER),
+                                bag.weights().isEmpty()
+                                        ? Scaling.NONE
+                                        : bag.weights().get(term));
+                    }
+                    addPlain(inputs, bag.column(), bag.flagsEmpty() ? List.of(NO_TERMS) : List.of());
                 }
             }
         }

@@ -40,6 +40,7 @@ public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
             "CalendarMends",
+            "CodecMends",
             "CreationMends",
             "DecimalMends",
             "EqualityMends",
@@ -50,6 +51,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "JsonMends",
             "JsonPathMends",
             "ListingMends",
+            "NamedQueryMends",
             "ParquetMends",
             "PlanMends",
             "SyntaxMends",
@@ -70,8 +72,9 @@ public final class MendingAgent implements ClassFileTransformer {
     private volatile Map<String, List<Replacement>> ofLake;
 
     /** @param type of our method, whose first parameter is the handle on Trino's */
-    record Replacement(String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
-        boolean replaces(MethodModel method) {
+    public record Replacement(
+            String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
+        public boolean replaces(MethodModel method) {
             if (!method.methodName().equalsString(trinosMethod)
                     || method.flags().has(AccessFlag.BRIDGE)) {
                 return false;
@@ -131,7 +134,7 @@ public final class MendingAgent implements ClassFileTransformer {
                 .toList();
     }
 
-    private static List<Replacement> replacementsIn(ClassModel owner) {
+    public static List<Replacement> replacementsIn(ClassModel owner) {
         List<Replacement> all = new ArrayList<>();
         for (MethodModel method : owner.methods()) {
             targetOf(method)
