@@ -41,8 +41,6 @@ public final class Secret {
         Files.writeString(file, text + "\n");
         DurableFiles.sync(file);
         DurableFiles.sync(file.toAbsolutePath().getParent());
-        DurableFiles.sync(file);
-        DurableFiles.sync(file.toAbsolutePath().getParent());
         return of(text);
     }
 
