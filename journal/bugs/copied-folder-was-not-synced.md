@@ -12,6 +12,6 @@
 **Cause.** A node synced what it wrote, and took what it found for durable. `cp` syncs nothing.
 
 **Fix.** `FolderSync` runs before the node joins. It syncs up to 500 files one by one, and beyond that their whole file system with one `syncfs`, so a million files cost one call. The same trial then lost nothing, with 2 files and with 2,002.
-Always using `syncfs` would be simpler, but a small node on a shared disk would wait for every other program's writes. A new secret is now synced too.
+Always using `syncfs` would be simpler, but a small node on a shared disk would wait for every other program's writes.
 
 **Cost.** A start waits for whatever was copied to reach the disk.
