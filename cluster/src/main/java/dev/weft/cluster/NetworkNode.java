@@ -17,6 +17,7 @@ import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.raft.Witness;
+import dev.weft.cluster.raft.WitnessSeat;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
@@ -81,6 +82,8 @@ final class NetworkNode implements ClusterNode {
                 RemoteCatalog remote =
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
+                new WitnessSeat(directory.resolve("witnessed"), () -> identity.clusterId() + "/" + identity.nodeId())
+                        .serve(rpc);
                 Witness witness = startWitness(directory.resolve("seen.json"), remote);
                 joiner.join(remote, witness::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
@@ -95,6 +98,7 @@ final class NetworkNode implements ClusterNode {
                 parts.register(
                         BackgroundLoop.start("removal", () -> REMOVAL_PERIOD, membership::askAboutRemoval)::close);
                 parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
+                parts.register(replicated.keepWitnesses(membership::alive)::close);
             }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());
@@ -130,6 +134,7 @@ final class NetworkNode implements ClusterNode {
                 settings.gateways(),
                 identity::clusterId,
                 gatewayLinks.apply(links),
+                gatewayLinks.apply(rpc),
                 listenerThread("catalog-listeners"));
         parts.register(replicated::close);
         // Fall silent before the replica stops, as a killed process does, rather than answer from a closing one.

@@ -12,7 +12,6 @@ import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Removals;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,21 +65,6 @@ final class CatalogRecoveryTest {
         cluster.recover();
         assertThat(cluster.get(1, "key")).contains("first");
         assertThat(cluster.recoveryFailure()).startsWith("Nothing was recovered");
-    }
-
-    @Test
-    void aRecoveryTakesBackCatalogsThatWereSetAside() throws IOException {
-        start(3, 0);
-        cluster.stop(0, 1, 2);
-        for (int gateway = 0; gateway < 3; gateway++) {
-            CatalogFiles files = CatalogFiles.of(cluster, gateway);
-            Files.move(
-                    files.root(),
-                    Files.createDirectory(files.cluster().resolve("damaged-1")).resolve("raft"));
-        }
-        cluster.launch(0, 1, 2);
-        cluster.recover();
-        assertThat(cluster.get(1, "key")).contains("first");
     }
 
     @ParameterizedTest
@@ -621,18 +605,6 @@ final class CatalogRecoveryTest {
 
         await("it to hear of that", () -> drained.membership().isDrainedGateway());
         assertThat(cluster.node(0).membership().isDrainedGateway()).isFalse();
-    }
-
-    /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */
-    @Test
-    @KnownBug(value = "restart-with-a-gateway-down-stops-the-catalog", failsWith = "two gateways of three serve")
-    void twoGatewaysWithSoundDisksServeWhileTheThirdIsDown() {
-        start(3, 0);
-        cluster.stop(2, 1);
-        cluster.launch(1);
-        assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(cluster.catalog(0)::snapshot)))
-                .as("two gateways of three serve")
-                .isTrue();
     }
 
     @Test

@@ -13,8 +13,16 @@ public final class CatalogState {
     private final SequencedMap<String, TransactionOutcome> outcomes = new LinkedHashMap<>();
     private volatile Snapshot snapshot = Snapshot.EMPTY;
 
-    /** All of the state, as it is saved. The outcomes are in the order of their revisions. */
-    public record Image(long revision, List<Entry> entries, Map<String, TransactionOutcome> outcomes) {}
+    /**
+     * All of the state, as it is saved. The outcomes are in the order of their revisions.
+     *
+     * @param nonce that of the last entry of the log that it stands for, or 0
+     */
+    public record Image(long revision, List<Entry> entries, Map<String, TransactionOutcome> outcomes, long nonce) {
+        public Image endingIn(long lastNonce) {
+            return new Image(revision, entries, outcomes, lastNonce);
+        }
+    }
 
     public Snapshot snapshot() {
         return snapshot;
@@ -70,7 +78,7 @@ public final class CatalogState {
     }
 
     public Image image() {
-        return new Image(snapshot.revision(), snapshot.scan(""), new LinkedHashMap<>(outcomes));
+        return new Image(snapshot.revision(), snapshot.scan(""), new LinkedHashMap<>(outcomes), 0);
     }
 
     public void restore(Image image) {

@@ -193,12 +193,18 @@ final class CatalogFolder {
     void abandon() throws IOException {
         if (!survey().last().equals(LogPosition.NONE)) {
             Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
-            for (Path earlier : setAside()) {
-                DurableFiles.rename(earlier, aside.resolve(earlier.getParent().getFileName()));
-            }
             DurableFiles.rename(root, aside.resolve(root.getFileName()));
             DurableFiles.sync(root.getParent());
             log.warn("The history that the cluster has given up is now in %s", aside);
+        }
+    }
+
+    /** Drops the entries beyond the mark, the newest first. */
+    void dropUnconfirmed() throws IOException {
+        FolderSurvey survey = survey();
+        long confirmed = survey.confirmed().orElse(survey.last()).index();
+        for (LogSegmentFile segment : survey.segments().reversed()) {
+            segment.cutAfter(confirmed);
         }
     }
 
@@ -312,33 +318,6 @@ final class CatalogFolder {
         }
     }
 
-    /** Finds the catalog that goes furthest beyond a position, among those that an older release set aside whole. */
-    Optional<Path> setAsideBeyond(LogPosition position) throws IOException {
-        Optional<Path> best = Optional.empty();
-        LogPosition furthest = position;
-        for (Path candidate : setAside()) {
-            LogPosition last = new CatalogFolder(candidate).survey().last();
-            if (!furthest.reaches(last)) {
-                furthest = last;
-                best = Optional.of(candidate);
-            }
-        }
-        return best;
-    }
-
-    /** Puts such a catalog in the place of the present one, which is set aside in its turn. */
-    void takeBack(Path setAside) throws IOException {
-        if (Files.exists(setAside)) {
-            new CatalogFolder(setAside).doubt("its catalog had been set aside, and may lack later changes");
-            if (Files.exists(root)) {
-                DurableFiles.rename(
-                        root,
-                        Files.createTempDirectory(root.getParent(), "damaged-").resolve(root.getFileName()));
-            }
-            DurableFiles.rename(setAside, root);
-        }
-    }
-
     /** Records a reason to think that the folder is older than what this gateway has confirmed. */
     void doubt(String reason) throws IOException {
         DurableFiles.replace(doubtFile, reason.getBytes(UTF_8));
@@ -447,13 +426,6 @@ final class CatalogFolder {
     private static Stream<RaftPeerProto> peers(LogEntryProto entry) {
         RaftConfigurationProto voters = entry.getConfigurationEntry();
         return Stream.concat(voters.getPeersList().stream(), voters.getOldPeersList().stream());
-    }
-
-    private List<Path> setAside() throws IOException {
-        return list(root.getParent(), "damaged-*").stream()
-                .map(folder -> folder.resolve(root.getFileName()))
-                .filter(Files::isDirectory)
-                .toList();
     }
 
     private static List<Path> list(Path directory, String glob) throws IOException {

@@ -55,6 +55,8 @@ final class CatalogMachine extends BaseStateMachine {
     private final Object progress = new Object();
     private final AtomicReference<String> stopped = new AtomicReference<>();
     private volatile SnapshotInfo latestImage;
+    private volatile EntryId imageEnd = EntryId.NONE;
+    private long appliedNonce = EntryId.UNKNOWN;
     private volatile boolean writing;
     private volatile long flushingIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile Thread logWriter;
@@ -74,6 +76,12 @@ final class CatalogMachine extends BaseStateMachine {
 
     static Message entry(byte[] transaction) {
         return Message.valueOf(ByteString.copyFrom(new byte[] {FORMAT}).concat(ByteString.copyFrom(transaction)));
+    }
+
+    static Transaction transactionIn(LogEntryProto entry) {
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        checkFormat(data.byteAt(0));
+        return Json.read(data.substring(1).toByteArray(), Transaction.class);
     }
 
     static void checkFormat(int format) {
@@ -98,6 +106,16 @@ final class CatalogMachine extends BaseStateMachine {
 
     LogPosition confirmed() {
         return mark.position();
+    }
+
+    /** The last entry that the latest image stands for. */
+    EntryId imageEnd() {
+        return imageEnd;
+    }
+
+    /** The panel as of {@link #applied} or later. */
+    Panel panel() {
+        return state.snapshot().get(Panel.KEY, Panel.class).orElse(Panel.NONE);
     }
 
     /** Whether a write is under way: of the image, of the mark, or of the log beyond what has been flushed. */
@@ -130,9 +148,8 @@ final class CatalogMachine extends BaseStateMachine {
         if (!mayConfirm(entry.getTerm(), entry.getIndex())) {
             return CompletableFuture.failedFuture(new IOException("The replica has stopped"));
         }
-        ByteString data = entry.getStateMachineLogEntry().getLogData();
-        checkFormat(data.byteAt(0));
-        Transaction transaction = Json.read(data.substring(1).toByteArray(), Transaction.class);
+        Transaction transaction = transactionIn(entry);
+        appliedNonce = LogEntries.idOf(entry).nonce();
         try {
             state.enter(entry.getTerm());
             String outcome = Json.write(state.apply(transaction).orElse(null));
@@ -148,6 +165,7 @@ final class CatalogMachine extends BaseStateMachine {
     @Override
     public synchronized void notifyTermIndexUpdated(long term, long index) {
         if (mayConfirm(term, index)) {
+            appliedNonce = EntryId.UNKNOWN;
             publish(term, index);
         }
     }
@@ -244,11 +262,13 @@ final class CatalogMachine extends BaseStateMachine {
             DurableFiles.sync(folder.images());
             DurableFiles.sync(folder.images().getParent());
             latestImage = newest.describe();
+            imageEnd = new EntryId(newest.position(), image.nonce());
             state.restore(image);
         } finally {
             writing = false;
         }
         notifyTermIndexUpdated(newest.position().term(), newest.position().index());
+        appliedNonce = imageEnd.nonce();
     }
 
     @Override
@@ -258,8 +278,10 @@ final class CatalogMachine extends BaseStateMachine {
         }
         writing = true;
         try {
-            latestImage =
-                    ImageFile.write(folder.images(), applied(), state.image()).describe();
+            latestImage = ImageFile.write(
+                            folder.images(), applied(), state.image().endingIn(appliedNonce))
+                    .describe();
+            imageEnd = new EntryId(applied(), appliedNonce);
         } finally {
             writing = false;
         }

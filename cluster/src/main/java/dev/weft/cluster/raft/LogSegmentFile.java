@@ -65,6 +65,10 @@ record LogSegmentFile(
         boolean open = name.group(1) != null;
         long start = Long.parseLong(name.group(open ? 1 : 2));
         OptionalLong namedEnd = open ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(name.group(3)));
+        return read(file, start, namedEnd);
+    }
+
+    private static LogSegmentFile read(Path file, long start, OptionalLong namedEnd) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         List<LogEntryProto> configurations = new ArrayList<>();
         LogPosition last = LogPosition.NONE;
@@ -136,6 +140,18 @@ record LogSegmentFile(
         System.arraycopy(HEADER, 0, bytes, 0, HEADER.length);
         DurableFiles.replace(path, bytes);
         DurableFiles.rename(path, path.resolveSibling(name(start, end())));
+    }
+
+    /** Leaves no entry beyond the index. The new name does that at once, and the bytes follow. */
+    void cutAfter(long index) throws IOException {
+        if (start > index) {
+            Files.delete(path);
+            DurableFiles.sync(path.getParent());
+        } else if (end() > index) {
+            Path cut = path.resolveSibling(name(start, index));
+            DurableFiles.rename(path, cut);
+            read(cut, start, OptionalLong.of(index)).rewrite();
+        }
     }
 
     private static String name(long start, long end) {

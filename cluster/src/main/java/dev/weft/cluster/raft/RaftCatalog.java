@@ -1,56 +1,36 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.base.FanOut;
-import dev.weft.cluster.base.Indivisible;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.MembershipRules;
-import dev.weft.cluster.raft.QuorumCaller.Stamp;
-import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
-import dev.weft.cluster.rpc.Unreachable;
-import io.airlift.log.Logger;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
@@ -64,40 +44,30 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     public static final Endpoint<Void, RecoveryAnswer> RECOVER =
             new Endpoint<>("raft.recover", Void.class, RecoveryAnswer.class);
 
-    private static final Logger log = Logger.get(RaftCatalog.class);
     private static final Endpoint<String, TransactionOutcome> SUBMIT =
             new Endpoint<>("raft.submit", String.class, TransactionOutcome.class);
     private static final Endpoint<Void, LogPosition> LAST_COMMIT =
             new Endpoint<>("raft.last-commit", Void.class, LogPosition.class);
-    private static final Endpoint<Address, Void> ADMIT = new Endpoint<>("raft.admit", Address.class, Void.class);
 
-    /**
-     * How long to wait for the leader. It is short enough for one call to the catalog to turn from a frozen leader to
-     * its successor.
-     */
-    private static final Duration LEADER_TIMEOUT = Duration.ofMillis(1500);
-
-    /** How long the leader waits for its disks before it says that they are slow, which is within that time. */
+    /** How long the leader waits for its disks before it says that they are slow, which is within {@link Leadership#TIMEOUT}. */
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
     /** How long a commit waits for a leader whose disks are slow. A disk that takes longer counts as failed. */
     private static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
 
-    private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(30);
-
     private final Address self;
-    private final Supplier<String> clusterId;
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
     private final ReplicaSupervisor supervisor;
-    private final Map<Address, Semaphore> questionPermits = new ConcurrentHashMap<>();
+    private final Leadership leadership;
+    private final VoterChanges voterChanges;
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
-    private final AtomicReference<Reign> reign = new AtomicReference<>();
 
     /**
      * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
+     * @param workers for the calls to witnesses
      * @param clusterId empty until the disk has belonged to a cluster
      */
     public RaftCatalog(
@@ -106,67 +76,27 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             List<Address> gateways,
             Supplier<String> clusterId,
             Rpc rpc,
+            Rpc workers,
             Executor listenerThread) {
         this.self = self;
-        this.clusterId = clusterId;
         this.rpc = rpc;
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
-        this.supervisor = new ReplicaSupervisor(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
-        serve(
-                RatisTransport.VOTE,
-                (replica, in) ->
-                        replica.vote(RequestVoteRequestProto.parseFrom(in)).toByteArray());
-        serve(RatisTransport.APPEND, (replica, in) -> {
-            FromLeader sent = FromLeader.decode(in);
-            return replica.append(AppendEntriesRequestProto.parseFrom(sent.message()), sent.commitIndex())
-                    .toByteArray();
-        });
-        serve(RatisTransport.INSTALL, (replica, in) -> {
-            FromLeader sent = FromLeader.decode(in);
-            return replica.install(InstallSnapshotRequestProto.parseFrom(sent.message()), sent.commitIndex())
-                    .toByteArray();
-        });
-        serve(
-                RatisTransport.TAKE_LEAD,
-                (replica, in) -> replica.takeLead(StartLeaderElectionRequestProto.parseFrom(in))
-                        .toByteArray());
-        serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
-        rpc.handle(LAST_COMMIT, _ -> lastCommitForReader());
+        this.supervisor = new ReplicaSupervisor(
+                directory, self, gateways, clusterId, rpc, new PanelCaller(workers, threads), publisher::offer);
+        this.leadership = new Leadership(supervisor, publisher::latest);
+        this.voterChanges = new VoterChanges(this, supervisor, self, rpc, threads);
+        new ReplicaService(rpc, supervisor).serve(clusterId);
+        voterChanges.serve();
+        rpc.handle(LAST_COMMIT, _ -> leadership.readIndex());
         rpc.handleWithBytes(
                 SUBMIT,
-                in -> RpcMessage.of(reign().submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
+                in -> RpcMessage.of(leadership
+                        .reign()
+                        .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
-        rpc.handle(Witness.TESTIFY, this::hear);
-        rpc.handle(ADMIT, this::admit);
+        rpc.handle(Witness.TESTIFY, leadership::hear);
         rpc.handle(PREPARE_RECOVERY, _ -> supervisor.prepareRecovery().orElse(null));
         rpc.handle(RECOVER, _ -> supervisor.recover(Timeline.doubtIn(latest())));
-    }
-
-    private interface ReplicaHandler {
-        byte[] handle(Replica replica, ByteBuffer request) throws IOException, InterruptedException;
-    }
-
-    /**
-     * Serves an endpoint. The replica that does the work also stamps the answer, even if another replica is opened
-     * meanwhile. The answer of one that has stopped is withheld, since its successor does not know of it.
-     */
-    private void serve(Endpoint<Stamp, Stamp> endpoint, ReplicaHandler handler) {
-        rpc.handleWithBytes(endpoint, request -> {
-            Replica replica = replica();
-            if (endpoint != ReplicaStatus.ASK) {
-                replica.quorumCaller().checkSameCluster(request.value());
-            }
-            RpcMessage<Stamp> answer;
-            try {
-                answer = replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
-            } catch (OutOfMemoryError e) {
-                throw Indivisible.cutShortBy(e);
-            }
-            if (replica.whyStopped().isPresent()) {
-                throw new GatewayNotAnswering(replica.whyStopped().get());
-            }
-            return answer;
-        });
     }
 
     @Override
@@ -178,107 +108,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     private Void catchUpWithLeader(Deadline deadline) throws InterruptedException {
-        Address leader = requireLeader();
+        Address leader = leadership.requireLeader();
         Replica replica = replica();
         LogPosition lastCommit = leader.equals(self)
-                ? lastCommitForReader()
-                : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(LEADER_TIMEOUT));
-        awaitApplied(replica, lastCommit, deadline);
+                ? leadership.readIndex()
+                : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(Leadership.TIMEOUT));
+        replica.awaitApplied(lastCommit, deadline);
         replica.gate().vouchedFor();
         return null;
-    }
-
-    private static void awaitApplied(Replica replica, LogPosition position, Deadline deadline)
-            throws InterruptedException {
-        if (!replica.awaitApplied(position, deadline)) {
-            throw new ClusterException("This gateway is still catching up");
-        }
-    }
-
-    private LogPosition lastCommitForReader() {
-        Replica replica = replica();
-        Lead lead = confirmLead(replica);
-        reignOf(replica, lead).checkAnswers();
-        return lead.lastCommit();
-    }
-
-    /** @param unvouched whether a gateway of the confirming majority may be on an old disk that nobody has noticed */
-    private record Lead(LogPosition lastCommit, boolean unvouched) {}
-
-    /**
-     * Raft's read index: our last commit, once a majority has said, after we read it, that it knows no later term.
-     * Ratis has its own, but skips the majority when nothing was committed since the last read, and so lets a replaced
-     * leader answer.
-     */
-    private Lead confirmLead(Replica replica) {
-        long term = replica.term();
-        LogPosition lastCommit = replica.lastCommitAsLeaderOf(term)
-                .orElseThrow(() -> new ClusterException("This gateway does not lead"));
-        Voters voters = replica.voters();
-        Predicate<List<ReplicaStatus>> confirmed = answers -> {
-            List<Address> loyal = new ArrayList<>(List.of(self));
-            answers.stream()
-                    .filter(one -> one.caughtUp() && one.term() <= term)
-                    .forEach(one -> loyal.add(one.address()));
-            return voters.isMajority(loyal);
-        };
-        List<Address> others =
-                voters.all().stream().filter(voter -> !voter.equals(self)).toList();
-        BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
-        List<ReplicaStatus> answers =
-                FanOut.gather(others, other -> askStatus(replica, other), confirmed, LEADER_TIMEOUT, threads);
-        if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
-            throw new ClusterException("No majority confirms that this gateway leads");
-        }
-        return new Lead(
-                lastCommit, replica.gate().isUnvouched() || answers.stream().anyMatch(ReplicaStatus::unvouched));
-    }
-
-    /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */
-    private Reign reign() {
-        Replica replica = replica();
-        Reign known = reign.get();
-        if (known == null || !known.isOf(replica, replica.term()) || !replica.isLeader()) {
-            return reignOf(replica, confirmLead(replica));
-        }
-        checkUndoubted();
-        return known;
-    }
-
-    /** Every read and change comes by here first, so the first call of a term sees just what the leader inherited. */
-    private synchronized Reign reignOf(Replica replica, Lead lead) {
-        checkUndoubted();
-        long term = lead.lastCommit().term();
-        if (reign.get() == null || !reign.get().isOf(replica, term)) {
-            if (replica != replica() || replica.term() != term) {
-                throw new ClusterException("This gateway does not lead");
-            }
-            reign.set(new Reign(replica, term, latest(), lead.unvouched()));
-        }
-        return reign.get();
-    }
-
-    private void checkUndoubted() {
-        Optional<Timeline.Doubt> doubt = Timeline.doubtIn(latest());
-        if (doubt.isPresent()) {
-            throw new GatewayNotAnswering(doubt.get().reason());
-        }
-    }
-
-    /**
-     * Asks another gateway for its status. The questions under way are limited, since a frozen gateway would otherwise
-     * hold a thread and a connection for every read.
-     */
-    private ReplicaStatus askStatus(Replica asker, Address other) {
-        Semaphore permits = questionPermits.computeIfAbsent(other, _ -> new Semaphore(16));
-        if (!permits.tryAcquire()) {
-            throw new ClusterException("The gateway at " + other + " is not answering");
-        }
-        try {
-            return ReplicaStatus.ask(other, asker.quorumCaller(), LEADER_TIMEOUT);
-        } finally {
-            permits.release();
-        }
     }
 
     /** Waits longer than for a majority, for as long as there are signs that the change only waits for a disk. */
@@ -287,7 +124,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         byte[] encoded = transaction.encode();
         Deadline patience = Deadline.after(SLOW_DISK_PATIENCE);
         AtomicReference<Deadline> underWayUntil = new AtomicReference<>(Deadline.after(Duration.ZERO));
-        Runnable underWay = () -> underWayUntil.set(Deadline.after(LEADER_TIMEOUT));
+        Runnable underWay = () -> underWayUntil.set(Deadline.after(Leadership.TIMEOUT));
         while (true) {
             Optional<TransactionOutcome> decided;
             try {
@@ -312,7 +149,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         try {
             outcome = submit(id, transaction, deadline);
         } catch (ClusterException e) {
-            if (RemoteFailure.of(e).is(Replica.StillWriting.class)) {
+            if (RemoteFailure.of(e).is(Proposer.StillWriting.class)) {
                 underWay.run();
             }
             throw e;
@@ -326,13 +163,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline)
             throws InterruptedException {
-        Address leader = requireLeader();
+        Address leader = leadership.requireLeader();
         if (leader.equals(self)) {
-            return reign().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
+            return leadership.reign().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
         }
         RpcMessage<String> request = new RpcMessage<>(id, ByteBuffer.wrap(transaction));
         return Optional.ofNullable(
-                rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(LEADER_TIMEOUT))
+                rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(Leadership.TIMEOUT))
                         .value());
     }
 
@@ -344,130 +181,37 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** @throws ClusterException if this gateway does not lead, or the other does not soon after */
     public void handLeadTo(Address successor) {
         try {
-            replica().handLeadTo(successor, Deadline.after(LEADER_TIMEOUT.multipliedBy(2)));
+            replica().proposer().handLeadTo(successor, Deadline.after(Leadership.TIMEOUT.multipliedBy(2)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ClusterException("Interrupted while handing over the lead", e);
         }
     }
 
-    private Address requireLeader() {
-        Optional<String> reason = supervisor.whyNotAnswering();
-        if (reason.isPresent()) {
-            throw new GatewayNotAnswering(reason.get());
-        }
-        checkUndoubted();
-        return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
-    }
-
     /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
     public void hearWitnesses(Rpc workers) {
         workers.handle(Witness.TESTIFY, testimony -> {
-            Address leader = requireLeader();
+            Address leader = leadership.requireLeader();
             return leader.equals(self)
-                    ? hear(testimony)
-                    : rpc.call(Peer.at(leader), Witness.TESTIFY, testimony, LEADER_TIMEOUT);
+                    ? leadership.hear(testimony)
+                    : rpc.call(Peer.at(leader), Witness.TESTIFY, testimony, Leadership.TIMEOUT);
         });
     }
 
-    /** On the leader, returns what the worker is to remember from now on, which includes all that it had seen. */
-    private Timeline.Sighting hear(Witness.Testimony testimony) throws InterruptedException {
-        requireLeader();
-        Reign current = reign();
-        Snapshot latest = latest();
-        if (!latest.get(CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
-            throw new ClusterException("That node is no witness for this cluster");
-        }
-        if (testimony.contradicts(latest)) {
-            // The worker may be ahead of a leader that was replaced, or is slow to apply. Only a fresh read is proof.
-            Replica replica = replica();
-            Lead lead = confirmLead(replica);
-            Deadline deadline = Deadline.after(LEADER_TIMEOUT);
-            awaitApplied(replica, lead.lastCommit(), deadline);
-            current = reignOf(replica, lead);
-            latest = latest();
-            if (testimony.contradicts(latest)) {
-                Timeline.Doubt doubt = new Timeline.Doubt(testimony.node(), testimony.newestRevision());
-                log.error("The gateways stop answering, because %s", doubt.reason());
-                current.object(doubt, latest, deadline);
-                throw new GatewayNotAnswering(doubt.reason());
-            }
-        }
-        current.heard(testimony.node());
-        return Timeline.Sighting.of(latest);
+    /** On the leader, keeps workers ready to witness the commits while a gateway is absent. */
+    public Registration keepWitnesses(Supplier<List<Member>> alive) {
+        return BackgroundLoop.start(
+                "catalog-panel", () -> PanelKeeper.PERIOD, new PanelKeeper(supervisor, leadership, alive)::step);
     }
 
-    /** If the leader does not count this gateway as a voter, asks for the vote of a gateway that has been removed. */
+    /** See {@link VoterChanges#claimVote}. */
     public void claimVote(List<Address> gateways) {
-        for (ReplicaStatus other : FanOut.gather(
-                gateways, gateway -> askStatus(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
-            if (other.leader() && !other.voters().contains(self)) {
-                rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);
-            }
-        }
+        voterChanges.claimVote(gateways);
     }
 
-    /**
-     * On the leader, gives the vote of a removed gateway to a running member that has none. A gateway that was removed may start
-     * again and join just while its own vote passes to a newcomer.
-     */
+    /** See {@link VoterChanges#restoreVotes}. */
     public void restoreVotes() {
-        if (!isLeader()) {
-            return;
-        }
-        try {
-            Snapshot latest = latest();
-            Set<Address> voters = replica().voters().current();
-            if (voters.stream().anyMatch(voter -> MembershipRules.wasRemoved(latest, voter))) {
-                for (Member member : Member.allIn(latest)) {
-                    if (member.gateway() && !voters.contains(member.address()) && answers(member.address())) {
-                        admit(member.address());
-                    }
-                }
-            }
-        } catch (ClusterException _) {
-            // The lead or the voters have changed meanwhile, and the next call sees how.
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private Void admit(Address newcomer) throws InterruptedException {
-        Set<Address> voters = replica().voters().current();
-        Snapshot snapshot = snapshot();
-        Set<Address> next = new HashSet<>(voters);
-        if (next.add(newcomer)) {
-            next.remove(voters.stream()
-                    .filter(voter -> MembershipRules.wasRemoved(snapshot, voter))
-                    .findAny()
-                    .or(() -> voters.stream()
-                            .filter(voter -> isGone(snapshot, voter))
-                            .findAny())
-                    .orElseThrow(() -> new ClusterException("The cluster's gateways are " + voters
-                            + "; remove one of them to make room for " + newcomer)));
-            replica().setVoters(voters, next, Deadline.after(ADMIT_TIMEOUT));
-        }
-        return null;
-    }
-
-    /**
-     * Whether no gateway is left at a voter's address, as after a worker has taken it. One that has its vote and has still
-     * to join is no member either, but it answers.
-     */
-    private boolean isGone(Snapshot snapshot, Address voter) {
-        return Member.allIn(snapshot).stream()
-                        .noneMatch(
-                                member -> member.gateway() && member.address().equals(voter))
-                && !answers(voter);
-    }
-
-    private boolean answers(Address gateway) {
-        try {
-            ReplicaStatus.ask(gateway, replica().quorumCaller(), LEADER_TIMEOUT);
-            return true;
-        } catch (Unreachable _) {
-            return false;
-        }
+        voterChanges.restoreVotes();
     }
 
     private Replica replica() {

@@ -1,5 +1,8 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
@@ -10,13 +13,12 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -42,45 +44,73 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Sends Ratis's messages as calls of ours. {@link Replica} receives them. */
+/** Sends Ratis's messages as calls of ours. {@link ReplicaService} receives them. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
     static final Endpoint<Stamp, Stamp> VOTE = QuorumCaller.endpoint("raft.vote");
     static final Endpoint<Stamp, Stamp> APPEND = QuorumCaller.endpoint("raft.append");
     static final Endpoint<Stamp, Stamp> TAKE_LEAD = QuorumCaller.endpoint("raft.take-lead");
     static final Endpoint<Stamp, Stamp> INSTALL = QuorumCaller.endpoint("raft.install");
 
-    /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
-    static final Duration ELECTION_WINDOW = Duration.ofMillis(1500);
-
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(20);
 
-    private final QuorumCaller quorumCaller;
-    private final Address self;
-    private final Predicate<RequestVoteRequestProto> mayStand;
-    private final LongSupplier termFloor;
-    private final LongSupplier commitIndex;
-    private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
-    private Election election;
+    /** A follower that has not answered for so long is absent. The leader sends something twice as often. */
+    private static final Duration SILENCE = Duration.ofSeconds(1);
+
+    private final Replica replica;
+    private final Map<RaftPeerId, Link> links = new ConcurrentHashMap<>();
+    private Ballot ballot;
+    private CommitGate commits;
 
     /**
-     * A message of Ratis from a leader, with that leader's last commit. Ratis tells a follower only of the commits that
-     * it has been sent, so it could not know how far behind it is.
+     * What a leader adds to a message of Ratis.
+     *
+     * @param commitIndex its last commit. Ratis tells a follower only of the commits that it has been sent, so that could
+     *     not know how far behind it is
+     * @param nonce that of the entry before those that are sent, or of the one in which the image ends
      */
-    record FromLeader(long commitIndex, ByteBuffer message) {
-        static FromLeader decode(ByteBuffer bytes) {
-            return new FromLeader(bytes.getLong(), bytes.slice());
+    record FromLeader(long commitIndex, long nonce) {
+        /** Leaves Ratis's message in the buffer. */
+        static FromLeader read(ByteBuffer bytes) {
+            return new FromLeader(bytes.getLong(), bytes.getLong());
         }
 
-        byte[] encode() {
-            return ByteBuffer.allocate(Long.BYTES + message.remaining())
-                    .putLong(commitIndex)
-                    .put(message.duplicate())
-                    .array();
+        byte[] before(MessageLite message) {
+            return prefixed(message, commitIndex, nonce);
         }
     }
 
-    private record Election(long term, Deadline end, BooleanSupplier answersCount) {}
+    /** What a gateway adds to its vote, and to its answer to a leader's entries: where its log ends after that. */
+    record FromFollower(EntryId last) {
+        /** Leaves Ratis's message in the buffer. */
+        static FromFollower read(ByteBuffer bytes) {
+            return new FromFollower(new EntryId(new LogPosition(bytes.getLong(), bytes.getLong()), bytes.getLong()));
+        }
+
+        byte[] before(MessageLite message) {
+            return prefixed(message, last.term(), last.index(), last.nonce());
+        }
+    }
+
+    private static byte[] prefixed(MessageLite message, long... fields) {
+        ByteBuffer bytes = ByteBuffer.allocate(fields.length * Long.BYTES + message.getSerializedSize());
+        Arrays.stream(fields).forEach(bytes::putLong);
+        return bytes.put(message.toByteArray()).array();
+    }
+
+    /** The sending of one term's entries to one follower. */
+    private static final class Link {
+        final LogAppender appender;
+        final CommitGate commits;
+        final Address follower;
+        volatile Deadline presentUntil = Deadline.after(SILENCE);
+
+        Link(LogAppender appender, CommitGate commits) {
+            this.appender = appender;
+            this.commits = commits;
+            this.follower = Voters.address(appender.getFollowerId());
+        }
+    }
 
     /** Ratis makes this by reflection, from its name, and asks it for the transport that we left in the parameters. */
     public static final class Type implements RpcType {
@@ -95,17 +125,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(
-            QuorumCaller quorumCaller,
-            Address self,
-            Predicate<RequestVoteRequestProto> mayStand,
-            LongSupplier termFloor,
-            LongSupplier commitIndex) {
-        this.commitIndex = commitIndex;
-        this.termFloor = termFloor;
-        this.quorumCaller = quorumCaller;
-        this.self = self;
-        this.mayStand = mayStand;
+    RatisTransport(Replica replica) {
+        this.replica = replica;
     }
 
     Parameters asParameters() {
@@ -118,73 +139,120 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
      * Tells followers of a commit at once. It skips those that lag, for whom heartbeats would crowd out the entries.
      */
     void announceCommit(long index) {
-        for (LogAppender appender : appenders.values()) {
-            if (appender.getFollower().getNextIndex() >= index) {
-                appender.triggerHeartbeat();
+        for (Link link : links.values()) {
+            if (link.appender.getFollower().getNextIndex() >= index) {
+                link.appender.triggerHeartbeat();
             }
         }
     }
 
     /** The last index that a follower has acknowledged to this replica, or -1. */
     long acknowledgedBy(Address follower) {
-        LogAppender appender = appenders.get(Voters.id(follower));
-        return appender == null ? -1 : appender.getFollower().getMatchIndex();
+        Link link = links.get(Voters.id(follower));
+        return link == null
+                ? -1
+                : Math.max(link.appender.getFollower().getMatchIndex(), link.commits.acknowledgedBy(follower));
+    }
+
+    Set<Address> absentFollowers() {
+        return links.values().stream()
+                .filter(link -> link.appender.isRunning() && link.presentUntil.passed())
+                .map(link -> link.follower)
+                .collect(toSet());
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        if (!mayStand.test(request)) {
+        if (!replica.voter().mayStand(request)) {
             // Ratis takes up a later term that it is refused with, rather than count up to it one election at a time.
-            return refusal(
-                    request, Math.max(request.getCandidateTerm(), request.getPreVote() ? 0 : termFloor.getAsLong()));
+            long floor = request.getPreVote() ? 0 : replica.gate().termFloor();
+            return refusal(request, Math.max(request.getCandidateTerm(), floor));
         }
-        long term = request.getCandidateTerm();
-        Election held = request.getPreVote()
-                ? new Election(term, Deadline.after(ELECTION_WINDOW), () -> true)
-                : electionOf(term);
-        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
-                send(request.getServerRequest(), VOTE, request.toByteArray(), held.end.remaining()));
-        if (held.end.passed() || !held.answersCount.getAsBoolean()) {
-            throw new IOException("The vote came too late");
+        Address voter = receiverOf(request.getServerRequest());
+        if (request.getPreVote()) {
+            ByteBuffer answer = send(voter, VOTE, request.toByteArray(), Ballot.WINDOW);
+            FromFollower.read(answer);
+            return RequestVoteReplyProto.parseFrom(answer);
         }
-        return reply;
+        Ballot held = ballotOf(request.getCandidateTerm());
+        try {
+            ByteBuffer answer = send(voter, VOTE, request.toByteArray(), held.remaining());
+            EntryId last = FromFollower.read(answer).last();
+            RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(answer);
+            if (reply.getServerReply().getSuccess()) {
+                held.count(voter, last);
+            }
+            return reply;
+        } finally {
+            held.endedWith(voter);
+        }
     }
 
-    private synchronized Election electionOf(long term) throws IOException {
-        if (election == null || term > election.term) {
-            election = new Election(term, Deadline.after(ELECTION_WINDOW), quorumCaller.watchAnswers());
+    private synchronized Ballot ballotOf(long term) throws IOException {
+        if (ballot == null || term > ballot.term()) {
+            ballot = new Ballot(replica, term);
         }
-        if (term < election.term) {
+        if (term < ballot.term()) {
             throw new IOException("The election is over");
         }
-        return election;
+        return ballot;
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                send(request.getServerRequest(), APPEND, withCommit(request), APPEND_TIMEOUT));
-        LogAppender appender = appenderOf(request.getServerRequest());
-        if (reply.getResult() == AppendResult.NOT_LEADER) {
-            throw stepDown(appender, reply.getTerm());
+        Link link = linkOf(request.getServerRequest(), request.getLeaderTerm());
+        try {
+            long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+            ByteBuffer answer = sendAsLeader(link, APPEND, request, previous, APPEND_TIMEOUT);
+            replica.heardAsLeader(
+                    request.getLeaderTerm(), FromFollower.read(answer).last());
+            AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(answer);
+            if (reply.getResult() == AppendResult.NOT_LEADER) {
+                throw stepDown(link.appender, reply.getTerm());
+            }
+            if (reply.getResult() == AppendResult.INCONSISTENCY) {
+                restartIfEntriesAreLost(link, reply.getNextIndex());
+            } else if (request.getEntriesCount() > 0) {
+                // Ratis takes a reply for an acknowledgement only if it moves the next index, so that is moved first.
+                link.appender.getFollower().increaseNextIndex(reply.getNextIndex());
+                link.commits.acknowledged(link.follower, reply.getNextIndex() - 1);
+            }
+            return reply;
+        } catch (ClusterException e) {
+            // The replica has stopped. Ratis would take a reply for an acknowledgement, or any other error for its own.
+            throw new InterruptedIOException(e.getMessage());
         }
-        // Ratis never lowers its idea of what a follower holds, so one that has lost entries needs a fresh appender.
-        if (reply.getResult() == AppendResult.INCONSISTENCY
-                && appender.isRunning()
-                && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
-            appender.getLeaderState().restart(appender);
+    }
+
+    /** Ratis never lowers its idea of what a follower holds, so one that has lost entries needs a fresh appender. */
+    private void restartIfEntriesAreLost(Link link, long nextIndex) throws IOException {
+        if (link.appender.isRunning() && nextIndex <= acknowledgedBy(link.follower)) {
+            link.commits.acknowledged(link.follower, -1);
+            link.appender.getLeaderState().restart(link.appender);
             throw new InterruptedIOException("The follower has lost entries");
         }
-        return reply;
+    }
+
+    /** Shows Ratis the acknowledgements that a {@link CommitGate} has kept back, as far as they are confirmed. */
+    private void release(long term, long confirmed) {
+        for (Link link : links.values()) {
+            FollowerInfo follower = link.appender.getFollower();
+            long index = Math.min(confirmed, link.commits.acknowledgedBy(link.follower));
+            if (link.commits.term() == term && index > follower.getMatchIndex() && follower.updateMatchIndex(index)) {
+                link.appender.getLeaderState().onFollowerSuccessAppendEntries(follower);
+            }
+        }
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         try {
-            InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
-                    send(request.getServerRequest(), INSTALL, withCommit(request), INSTALL_TIMEOUT));
+            Link link = linkOf(request.getServerRequest(), request.getLeaderTerm());
+            long end = request.getSnapshotChunk().getTermIndex().getIndex();
+            InstallSnapshotReplyProto reply =
+                    InstallSnapshotReplyProto.parseFrom(sendAsLeader(link, INSTALL, request, end, INSTALL_TIMEOUT));
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
-                throw stepDown(appenderOf(request.getServerRequest()), reply.getTerm());
+                throw stepDown(link.appender, reply.getTerm());
             }
             return reply;
         } catch (IOException e) {
@@ -192,6 +260,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
             throw e;
         }
+    }
+
+    /** Ends the lead in a term, because a witness has seen a later one. */
+    void stepDown(long term, long laterTerm) {
+        links.values().stream()
+                .filter(link -> link.commits.term() == term)
+                .forEach(link -> link.appender.getLeaderState().onFollowerTerm(link.appender.getFollower(), laterTerm));
     }
 
     /**
@@ -204,27 +279,49 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         return new IOException("The follower has seen term " + laterTerm);
     }
 
-    private LogAppender appenderOf(RaftRpcRequestProto header) {
-        return appenders.get(RaftPeerId.valueOf(header.getReplyId()));
+    private Link linkOf(RaftRpcRequestProto header, long term) throws IOException {
+        Link link = links.get(RaftPeerId.valueOf(header.getReplyId()));
+        if (link.commits.term() != term) {
+            throw new InterruptedIOException("The term is over");
+        }
+        return link;
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         return StartLeaderElectionReplyProto.parseFrom(
-                send(request.getServerRequest(), TAKE_LEAD, request.toByteArray(), ELECTION_WINDOW));
+                send(receiverOf(request.getServerRequest()), TAKE_LEAD, request.toByteArray(), Ballot.WINDOW));
     }
 
-    private byte[] withCommit(MessageLite message) {
-        return new FromLeader(commitIndex.getAsLong(), ByteBuffer.wrap(message.toByteArray())).encode();
-    }
-
-    private ByteBuffer send(
-            RaftRpcRequestProto header, Endpoint<Stamp, Stamp> endpoint, byte[] message, Duration timeout)
+    /** @param index of the entry whose nonce the follower is to compare */
+    private ByteBuffer sendAsLeader(
+            Link link, Endpoint<Stamp, Stamp> endpoint, MessageLite message, long index, Duration timeout)
             throws IOException {
-        Address peer = Voters.address(RaftPeerId.valueOf(header.getReplyId()));
+        long term = link.commits.term();
+        long nonce = replica.log().entryAt(index).map(EntryId::nonce).orElse(EntryId.UNKNOWN);
+        FromLeader added = new FromLeader(replica.log().lastKnownCommit(term), nonce);
+        if (replica.isForgetful()) {
+            throw new IOException("The replica has stopped");
+        }
+        Duration presence = Duration.ZERO;
         try {
-            return quorumCaller.call(peer, endpoint, message, timeout);
+            ByteBuffer answer = send(link.follower, endpoint, added.before(message), timeout);
+            presence = SILENCE;
+            return answer;
+        } finally {
+            link.presentUntil = Deadline.after(presence);
+        }
+    }
+
+    private static Address receiverOf(RaftRpcRequestProto header) {
+        return Voters.address(RaftPeerId.valueOf(header.getReplyId()));
+    }
+
+    private ByteBuffer send(Address peer, Endpoint<Stamp, Stamp> endpoint, byte[] message, Duration timeout)
+            throws IOException {
+        try {
+            return replica.quorumCaller().call(peer, endpoint, message, timeout);
         } catch (RpcException e) {
             throw Thread.currentThread().isInterrupted()
                     ? new InterruptedIOException()
@@ -252,8 +349,16 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-        appenders.put(follower.getId(), appender);
+        links.put(
+                follower.getId(), new Link(appender, commitsOf(server.getInfo().getCurrentTerm())));
         return appender;
+    }
+
+    private synchronized CommitGate commitsOf(long term) {
+        if (commits == null || commits.term() != term) {
+            commits = new CommitGate(replica, term, confirmed -> release(term, confirmed));
+        }
+        return commits;
     }
 
     @Override
@@ -268,7 +373,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return self.socket(self.raftPort());
+        return replica.address().socket(replica.address().raftPort());
     }
 
     // Our Rpc opens, mends and closes the connections, so these methods have nothing to do.

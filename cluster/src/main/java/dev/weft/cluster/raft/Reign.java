@@ -75,7 +75,7 @@ final class Reign {
         }
     }
 
-    /** As {@link Replica#submit}. */
+    /** As {@link Proposer#submit}. */
     Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline) throws InterruptedException {
         checkAnswers();
         if (!marked) {
@@ -85,13 +85,13 @@ final class Reign {
         if (!tidied && unheard.isEmpty()) {
             // If this fails, or has grown too old to judge, a later leader does it.
             tidied = true;
-            replica.submit(forgetting.requestId(), forgetting.encode(), deadline);
+            replica.proposer().submit(forgetting.requestId(), forgetting.encode(), deadline);
         }
-        return replica.submit(id, transaction, deadline);
+        return replica.proposer().submit(id, transaction, deadline);
     }
 
     private void commit(Transaction own, Deadline deadline) throws InterruptedException {
-        if (replica.submit(own.requestId(), own.encode(), deadline).isEmpty()) {
+        if (replica.proposer().submit(own.requestId(), own.encode(), deadline).isEmpty()) {
             throw new ClusterException("This gateway's term is over");
         }
     }

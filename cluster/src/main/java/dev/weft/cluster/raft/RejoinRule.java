@@ -3,8 +3,11 @@ package dev.weft.cluster.raft;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -12,7 +15,7 @@ import java.util.stream.Stream;
  * Decides, from what the other gateways say, how much a restarted gateway may have promised before its restart.
  *
  * <p>Raft needs a voter to remember two things: the highest term it has seen, and the entries it has acknowledged. A
- * restarted gateway cannot tell whether its disk does. So it finds a bound on both, in one of two ways.
+ * restarted gateway cannot tell whether its disk does. So it finds a bound on both, in one of three ways.
  *
  * <p><b>From a working majority</b>: a majority of the voters that are all caught up, and so do not include us. Every
  * majority we ever joined shares one of them, so their highest term is at least that of any leader we helped to elect.
@@ -23,6 +26,11 @@ import java.util.stream.Stream;
  * forgotten, someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old
  * disks cannot be counted, but empty ones can, and with too many of those we refuse. We also refuse if a
  * gateway knows of a commit that no log reaches.
+ *
+ * <p><b>From witnesses</b>, if neither is possible. We need a majority that includes us and a <i>voucher</i>: a gateway that
+ * has kept running, and without which nothing is confirmed unless a majority of the {@link Panel} has seen it. So every
+ * confirmed change is in the voucher's log or known to the witnesses. They also promise a later term, since an absent
+ * leader may still count our lost acknowledgement.
  */
 final class RejoinRule {
     private RejoinRule() {}
@@ -111,5 +119,50 @@ final class RejoinRule {
             return new Wait("the gateways' logs are damaged or old, and none of them has every confirmed change");
         }
         return new Bound(term, newest.last(), true);
+    }
+
+    /** The panels that can stand in for the absent gateways. The result is empty if witnesses cannot help. */
+    static List<Panel> panelsToHear(ReplicaStatus self, List<ReplicaStatus> answers) {
+        List<ReplicaStatus> all =
+                Stream.concat(Stream.of(self), answers.stream()).toList();
+        ReplicaStatus newest = all.stream().max(comparing(ReplicaStatus::last)).orElseThrow();
+        List<ReplicaStatus> sound = all.stream()
+                .filter(one -> newest.voters().contains(one.address()) && !one.blank())
+                .toList();
+        boolean vouched = sound.stream()
+                .filter(one -> !one.equals(self) && one.caughtUp() && !one.unvouched())
+                .anyMatch(one -> newest.panels().stream().allMatch(panel -> panel.answersFor(one.address())));
+        boolean possible = vouched
+                && sound.contains(self)
+                && sound.size() > newest.voters().size() / 2
+                && all.stream()
+                        .allMatch(one ->
+                                one.clusterId().equals(self.clusterId()) && !one.knowsCommitBeyond(newest.last()));
+        return possible ? newest.panels() : List.of();
+    }
+
+    /**
+     * The bound's term is one that nobody has reached. It holds only once the witnesses have promised that term, and their
+     * answers to that have given a bound too.
+     *
+     * @param witnessed the answers of the witnesses in {@link #panelsToHear}, which must not be empty
+     */
+    static Verdict decideByWitnesses(ReplicaStatus self, List<ReplicaStatus> answers, Map<Seat, Witnessed> witnessed) {
+        List<ReplicaStatus> all =
+                Stream.concat(Stream.of(self), answers.stream()).toList();
+        LogPosition last =
+                all.stream().map(ReplicaStatus::last).max(naturalOrder()).orElseThrow();
+        long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
+        List<Panel> panels = panelsToHear(self, answers);
+        if (!panels.stream().allMatch(panel -> panel.hasMajority(witnessed::containsKey))) {
+            return new Wait("a gateway is absent, and so are most of the workers that witness the commits meanwhile");
+        }
+        if (witnessed.values().stream()
+                .anyMatch(one -> !last.reaches(one.last().position()) || Lineage.startOf(one.term()) > term)) {
+            return new Wait("workers have witnessed a change that only an absent gateway has");
+        }
+        long promised =
+                witnessed.values().stream().mapToLong(Witnessed::term).max().orElseThrow();
+        return new Bound(Math.max(term, promised) + 1, last, true);
     }
 }

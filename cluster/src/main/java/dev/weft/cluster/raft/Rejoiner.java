@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.WaitLogger;
@@ -34,11 +36,12 @@ final class Rejoiner {
      * hear from it in any case. Among five we may not, so we let its window close first: then those who elected it can
      * tell us.
      */
-    private final Deadline earlierElectionsOver = Deadline.after(RatisTransport.ELECTION_WINDOW.plusMillis(500));
+    private final Deadline earlierElectionsOver = Deadline.after(Ballot.WINDOW.plusMillis(500));
 
     /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
     private final Lock stepping = new ReentrantLock(true);
 
+    private boolean witnessesHavePromised;
     private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
     private volatile String reason = "it has only just started";
 
@@ -122,7 +125,13 @@ final class Rejoiner {
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);
-        Verdict verdict = unforced instanceof Bound ? unforced : RejoinRule.decide(self, answers, forced);
+        if (unforced instanceof Wait
+                && !patient
+                && !everyoneAnswered
+                && !replica.gate().isForced()) {
+            unforced = hearWitnesses(self, answers).orElse(unforced);
+        }
+        Verdict verdict = unforced instanceof Bound || !forced ? unforced : RejoinRule.decide(self, answers, true);
         if (verdict instanceof Wait(String why)) {
             reason = why;
             waitLogger.waiting(
@@ -140,5 +149,24 @@ final class Rejoiner {
         }
         replica.gate().learn((Bound) verdict);
         return Optional.of(RecoveryAnswer.NOT_WAITING);
+    }
+
+    /** The witnesses are asked for their promise only once it will help, since it deposes any leader. */
+    private Optional<Verdict> hearWitnesses(ReplicaStatus self, List<ReplicaStatus> answers) {
+        Set<Panel.Seat> seats = RejoinRule.panelsToHear(self, answers).stream()
+                .flatMap(panel -> panel.seats().stream())
+                .collect(toSet());
+        if (seats.isEmpty()) {
+            return Optional.empty();
+        }
+        Verdict verdict =
+                RejoinRule.decideByWitnesses(self, answers, replica.witnesses().promises(seats, 0));
+        if (verdict instanceof Bound bound && !witnessesHavePromised) {
+            Verdict afterwards = RejoinRule.decideByWitnesses(
+                    self, answers, replica.witnesses().promises(seats, bound.term()));
+            witnessesHavePromised = afterwards instanceof Bound;
+            return Optional.of(witnessesHavePromised ? bound : afterwards);
+        }
+        return Optional.of(verdict);
     }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
  * @param forced whether an operator has let it go on without proof
  * @param caughtUp whether it is known to remember everything that it has ever promised
  * @param unvouched see {@link VoterGate#isUnvouched}
+ * @param panels those that count according to its log, as in a {@link Quorum}
  */
 record ReplicaStatus(
         Address address,
@@ -37,7 +38,8 @@ record ReplicaStatus(
         boolean forced,
         boolean caughtUp,
         boolean unvouched,
-        boolean leader) {
+        boolean leader,
+        List<Panel> panels) {
     static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.standing");
 
     static ReplicaStatus ask(Address other, QuorumCaller quorumCaller, Duration timeout) {

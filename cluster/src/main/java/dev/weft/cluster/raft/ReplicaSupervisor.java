@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -62,7 +61,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final List<Address> gateways;
     private final Supplier<String> clusterId;
     private final Rpc rpc;
-    private final Executor threads;
+    private final PanelCaller witnesses;
     private final Consumer<Snapshot> onSnapshot;
     private final Incarnations incarnations;
     private final BackgroundLoop loop;
@@ -86,14 +85,14 @@ final class ReplicaSupervisor implements AutoCloseable {
             List<Address> gateways,
             Supplier<String> clusterId,
             Rpc rpc,
-            Executor threads,
+            PanelCaller witnesses,
             Consumer<Snapshot> onSnapshot) {
         this.folder = new CatalogFolder(directory);
         this.self = self;
         this.gateways = gateways;
         this.clusterId = clusterId;
         this.rpc = rpc;
-        this.threads = threads;
+        this.witnesses = witnesses;
         this.onSnapshot = onSnapshot;
         this.incarnations = new Incarnations(directory.resolveSibling("lives.json"));
         try {
@@ -137,6 +136,11 @@ final class ReplicaSupervisor implements AutoCloseable {
                 .or(() -> replica.isOnlyVoter() ? replica.doubt() : Optional.empty());
     }
 
+    /** Why a majority of the gateways, of which this one is part, cannot go on without an absent one. */
+    Optional<String> whyHeldUp() {
+        return running().flatMap(now -> now.replica.holdUp().reason());
+    }
+
     private Optional<Opened> running() {
         return Optional.ofNullable(opened)
                 .filter(now -> now.replica.whyStopped().isEmpty());
@@ -148,7 +152,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     /**
-     * The first half of {@code weft recover}: a waiting gateway takes back a longer catalog that it had set aside, and one
+     * The first half of {@code weft recover}: a gateway
      * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began. Of gateways that have moved,
      * one names the new voters ({@link MoveRule}).
      *
@@ -161,10 +165,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             goBack(replica);
             replica = replica();
         }
-        Optional<Path> longer = obstacle.isPresent() ? folder.setAsideBeyond(replica.last()) : Optional.empty();
-        if (longer.isPresent()) {
-            reopenAfter(replica, "it takes back the catalog in " + longer.get(), () -> folder.takeBack(longer.get()));
-        } else if (obstacle.isPresent()) {
+        if (obstacle.isPresent()) {
             nameNewVotersIfDue();
         }
         return obstacle;
@@ -207,6 +208,11 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (doubt.isPresent() && whyNotAnswering().isEmpty()) {
             return overrule(replica, doubt.get());
         }
+        Optional<String> heldUp = whyHeldUp();
+        if (heldUp.isPresent()) {
+            beginLineageAfter(replica.term(), replica);
+            return RecoveryAnswer.goesOn(heldUp.get());
+        }
         Set<Address> voters = replica.voters().all();
         if (gateways.size() > 1 && !voters.contains(self)) {
             Set<Address> named = Set.copyOf(gateways);
@@ -235,14 +241,18 @@ final class ReplicaSupervisor implements AutoCloseable {
         return RecoveryAnswer.goesOn(obstacle.get());
     }
 
-    /** A gateway may always raise its term. That deposes the leader, and the next one begins a lineage. */
     private RecoveryAnswer overrule(Replica replica, Timeline.Doubt doubt) throws InterruptedException {
         if (Lineage.startOf(replica.term()) > doubt.seenRevision()) {
             return RecoveryAnswer.NOT_WAITING;
         }
-        termDue = Lineage.after(doubt.seenRevision(), Instant.now());
-        reopenAfter(replica, "an operator recovers its catalog", FolderChange.NONE);
+        beginLineageAfter(doubt.seenRevision(), replica);
         return RecoveryAnswer.goesOn(doubt.reason());
+    }
+
+    /** A gateway may always raise its term. That deposes the leader, and the next one begins a lineage, without witnesses. */
+    private void beginLineageAfter(long termOrRevision, Replica replica) throws InterruptedException {
+        termDue = Lineage.after(termOrRevision, Instant.now());
+        reopenAfter(replica, "an operator recovers its catalog", FolderChange.NONE);
     }
 
     private void reopenAfter(Replica replica, String reason, FolderChange change) throws InterruptedException {
@@ -319,6 +329,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (before.filter(Replica::isAbandoned).isPresent()) {
             folder.abandon();
         }
+        if (before.filter(Replica::isForgetful).isPresent()) {
+            folder.dropUnconfirmed();
+        }
         changeDue.make();
         Optional<Replica.Promises> promised =
                 changeDue == FolderChange.NONE ? before.flatMap(Replica::promises) : Optional.empty();
@@ -343,11 +356,12 @@ final class ReplicaSupervisor implements AutoCloseable {
                 gateways,
                 kept.map(Replica.Promises::quorumCaller)
                         .orElseGet(() -> new QuorumCaller(self, clusterId, rpc, incarnations)),
+                witnesses,
                 onSnapshot);
         kept.ifPresent(promises -> replica.gate().resume(promises.term(), last));
         changeDue = FolderChange.NONE;
         failure = Optional.empty();
-        opened = new Opened(replica, new Rejoiner(replica, gateways, threads));
+        opened = new Opened(replica, new Rejoiner(replica, gateways, witnesses.threads()));
     }
 
     /**

@@ -39,7 +39,7 @@ final class CatalogFolderTest {
         for (int start = 0; start < 3; start++) {
             try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
                     var catalog = new RaftCatalog(
-                            original.resolve("raft"), SELF, List.of(SELF), () -> "", rpc, Runnable::run)) {
+                            original.resolve("raft"), SELF, List.of(SELF), () -> "", rpc, rpc, Runnable::run)) {
                 for (int change = 0; change < (start == 0 ? 70 : 5); change++) {
                     commit(catalog, 1);
                 }
@@ -237,7 +237,7 @@ final class CatalogFolderTest {
     void theNameOfANewSegmentIsSyncedBeforeAChangeInItIsConfirmed() throws IOException {
         var folder = new CatalogFolder(copies.resolve("raft"));
         try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
-                var catalog = new RaftCatalog(folder.root(), SELF, List.of(SELF), () -> "", rpc, Runnable::run);
+                var catalog = new RaftCatalog(folder.root(), SELF, List.of(SELF), () -> "", rpc, rpc, Runnable::run);
                 var recording = new Recording()) {
             commit(catalog, "");
             Path first = folder.segments().getLast().path();

@@ -4,10 +4,8 @@ import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Dispatcher;
 import dev.weft.cluster.rpc.Endpoint;
@@ -16,26 +14,14 @@ import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcFrame;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Unreachable;
-import dev.weft.knownbugs.KnownBug;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -50,11 +36,6 @@ final class ClonedGatewayTest {
 
     /** A call reaches whoever has the address on the caller's side. */
     private volatile List<List<Gateway>> sides = List.of();
-
-    /** The gateway whose answers come from a future that it will forget. */
-    private volatile Address forgetful;
-
-    private final Map<Address, Stamp> lastStamps = new ConcurrentHashMap<>();
 
     @TempDir
     Path root;
@@ -85,67 +66,6 @@ final class ClonedGatewayTest {
         sides = List.of(with(others, original));
         await("the original to catch up", () -> succeeds(original.catalog::snapshot));
         assertThat(original.catalog.latest().get("key", String.class)).contains("new");
-    }
-
-    /**
-     * A process cannot be copied here. So the gateway stands still, as its snapshot would, while the test gives the answers
-     * that it would have gone on to give. Then it is resumed, and the only other gateway that has the change is gone.
-     */
-    @Test
-    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "the confirmed change")
-    void aGatewayThatIsResumedFromASnapshotOfItsMemoryUndoesNoCommit() {
-        List<Gateway> all = start(3);
-        Gateway resumed = all.getLast();
-        sides = List.of();
-        forgetful = resumed.address;
-        put(all.getFirst(), "new");
-
-        forgetful = null;
-        sides = List.of(all.subList(1, 3));
-        await("a read", () -> succeeds(resumed.catalog::snapshot));
-        assertThat(resumed.catalog.latest().get("key", String.class))
-                .as("the confirmed change")
-                .contains("new");
-    }
-
-    /** What a gateway would say that votes for the caller, and writes all that it is sent. */
-    private byte[] agreeTo(String endpoint, ByteBuffer request) throws IOException {
-        if (endpoint.equals(ReplicaStatus.ASK.name())) {
-            LogPosition none = LogPosition.NONE;
-            return Json.toBytes(new ReplicaStatus(
-                    forgetful,
-                    "",
-                    Set.copyOf(addresses),
-                    0,
-                    none,
-                    none,
-                    none,
-                    none,
-                    false,
-                    false,
-                    false,
-                    true,
-                    false,
-                    false));
-        }
-        if (endpoint.equals(RatisTransport.VOTE.name())) {
-            var vote = RequestVoteRequestProto.parseFrom(request);
-            var reply = RatisTransport.refusal(vote, vote.getCandidateTerm()).toBuilder();
-            reply.getServerReplyBuilder().setSuccess(true);
-            return reply.build().toByteArray();
-        }
-        var append = AppendEntriesRequestProto.parseFrom(
-                RatisTransport.FromLeader.decode(request).message());
-        long last = append.getPreviousLog().getIndex() + append.getEntriesCount();
-        return AppendEntriesReplyProto.newBuilder()
-                .setServerReply(RatisTransport.refusal(append.getServerRequest()).toBuilder()
-                        .setSuccess(true))
-                .setResult(AppendResult.SUCCESS)
-                .setTerm(append.getLeaderTerm())
-                .setMatchIndex(last)
-                .setNextIndex(last + 1)
-                .build()
-                .toByteArray();
     }
 
     private List<Gateway> start(int count) {
@@ -183,7 +103,7 @@ final class ClonedGatewayTest {
         Gateway(Address address) {
             this.address = address;
             Path directory = root.resolve("process-" + started.size()).resolve("raft");
-            catalog = new RaftCatalog(directory, address, addresses, () -> "", this, Runnable::run);
+            catalog = new RaftCatalog(directory, address, addresses, () -> "", this, this, Runnable::run);
             started.add(this);
         }
 
@@ -195,12 +115,6 @@ final class ClonedGatewayTest {
         @Override
         public <Q, R> RpcMessage<R> exchange(
                 Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
-            if (request.value() instanceof Stamp stamp) {
-                lastStamps.put(address, stamp);
-                if (peer.address().equals(forgetful) && address.equals(addresses.getFirst())) {
-                    return answerInItsPlace(peer, endpoint, request);
-                }
-            }
             Gateway callee = sides.stream()
                     .filter(side -> side.contains(this))
                     .flatMap(List::stream)
@@ -209,16 +123,6 @@ final class ClonedGatewayTest {
                     .orElseThrow(() -> new Unreachable(peer, "the network is cut", null));
             RpcFrame response = callee.dispatcher.answer(Dispatcher.request(endpoint, request));
             return Dispatcher.result(peer, endpoint, response);
-        }
-
-        private <Q, R> RpcMessage<R> answerInItsPlace(Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request) {
-            try {
-                return new RpcMessage<>(
-                        endpoint.responseType().cast(lastStamps.get(peer.address())),
-                        ByteBuffer.wrap(agreeTo(endpoint.name(), request.data())));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
         }
     }
 }

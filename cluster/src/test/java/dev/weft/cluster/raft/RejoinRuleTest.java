@@ -231,7 +231,8 @@ final class RejoinRuleTest {
                     forced,
                     caughtUp,
                     false,
-                    leader);
+                    leader,
+                    List.of(Panel.NONE));
         }
     }
 }

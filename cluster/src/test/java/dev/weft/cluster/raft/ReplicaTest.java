@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.cluster.TestPorts;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
@@ -68,7 +69,13 @@ final class ReplicaTest {
         FolderSurvey survey = folder.survey();
         folder.mend(survey, 0);
         replica = new Replica(
-                folder, folder.openMark(survey, false), self, gateways, caller("ours"), _ -> onChange.run());
+                folder,
+                folder.openMark(survey, false),
+                self,
+                gateways,
+                caller("ours"),
+                new PanelCaller(rpc, Runnable::run),
+                _ -> onChange.run());
         replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));
     }
 
@@ -88,7 +95,7 @@ final class ReplicaTest {
         // Each sync of the log takes this lock.
         synchronized (folder) {
             Thread.ofPlatform().start(older);
-            await("the older entry", () -> replica.last().index() == 1);
+            await("the older entry", () -> replica.log().last().index() == 1);
             Thread sender = Thread.ofPlatform().start(newer);
             await("the newer entries to wait for the disk", () -> isWaiting(sender));
         }
@@ -234,14 +241,14 @@ final class ReplicaTest {
     @Test
     void aCatchUpIsUnfinishedUntilTheLogHasAllThatTheLeaderHadCommittedByItsLastMessage() throws Exception {
         append(entries(1, LogPosition.NONE, 3));
-        replica.append(entries(1, new LogPosition(1, 2), 3), 7);
-        replica.append(entries(1, new LogPosition(1, 5), 3), 9);
+        append(entries(1, new LogPosition(1, 2), 3), 7);
+        append(entries(1, new LogPosition(1, 5), 3), 9);
         assertThat(replica.isPartWayThroughCatchUp()).isTrue();
-        assertThat(new CatchUp(folder).isUnfinished(replica.last()))
+        assertThat(new CatchUp(folder).isUnfinished(replica.log().last()))
                 .as("after a restart")
                 .isTrue();
 
-        replica.append(entries(1, new LogPosition(1, 8), 1), 9);
+        append(entries(1, new LogPosition(1, 8), 1), 9);
         assertThat(replica.isPartWayThroughCatchUp()).isFalse();
         assertThat(folder.catchUpGoal()).isEqualTo(LogPosition.NONE);
     }
@@ -249,14 +256,14 @@ final class ReplicaTest {
     /** Otherwise the others could go on without an operator, and without commits that only its earlier disk had. */
     @Test
     void aGatewayThatBeganEmptyCountsAsHavingLostItsDiskUntilItIsAbreast() throws Exception {
-        replica.append(entries(1, LogPosition.NONE, 3), 7);
-        replica.append(entries(1, new LogPosition(1, 2), 3), 7);
+        append(entries(1, LogPosition.NONE, 3), 7);
+        append(entries(1, new LogPosition(1, 2), 3), 7);
         assertThat(replica.status("").blank()).isTrue();
-        assertThat(new CatchUp(folder).isFragment(replica.last()))
+        assertThat(new CatchUp(folder).isFragment(replica.log().last()))
                 .as("after a restart")
                 .isTrue();
 
-        replica.append(entries(1, new LogPosition(1, 5), 2), 7);
+        append(entries(1, new LogPosition(1, 5), 2), 7);
         assertThat(replica.status("").blank()).isFalse();
     }
 
@@ -264,7 +271,8 @@ final class ReplicaTest {
     void aGatewayOfAnotherClusterIsNotFollowed() {
         Address other = gateways.get(1);
         rpc.listen(other.socket(other.raftPort()), Thread.ofPlatform().daemon().factory());
-        try (var _ = new RaftCatalog(root.resolve("other/raft"), other, gateways, () -> "ours", rpc, Runnable::run)) {
+        try (var _ =
+                new RaftCatalog(root.resolve("other/raft"), other, gateways, () -> "ours", rpc, rpc, Runnable::run)) {
             QuorumCaller stranger = caller("theirs");
             for (var endpoint : List.of(
                     RatisTransport.VOTE, RatisTransport.APPEND, RatisTransport.INSTALL, RatisTransport.TAKE_LEAD)) {
@@ -275,13 +283,20 @@ final class ReplicaTest {
     }
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException, InterruptedException {
-        return replica.append(request, request.getLeaderCommit());
+        return append(request, request.getLeaderCommit());
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leaderCommit)
+            throws IOException, InterruptedException {
+        return replica.follower().append(request, new FromLeader(leaderCommit, EntryId.UNKNOWN));
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
-        return replica.install(
-                request, request.getSnapshotChunk().getTermIndex().getIndex());
+        return replica.imageReceiver()
+                .install(
+                        request,
+                        new FromLeader(request.getSnapshotChunk().getTermIndex().getIndex(), EntryId.UNKNOWN));
     }
 
     private QuorumCaller caller(String clusterId) {

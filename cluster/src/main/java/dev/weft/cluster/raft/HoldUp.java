@@ -1,0 +1,62 @@
+package dev.weft.cluster.raft;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.WaitLogger;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.rpc.Address;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Why a majority of the gateways, with which Raft alone would go on, has just failed to make a {@link Quorum}. */
+final class HoldUp {
+    /** Longer than the time between two elections in which the same gateway stands. */
+    private static final Duration LASTS = Duration.ofSeconds(15);
+
+    private WaitLogger waitLogger = new WaitLogger();
+    private Optional<String> reason = Optional.empty();
+    private Deadline lapses = Deadline.after(Duration.ZERO);
+
+    void bySilenceOf(Collection<Seat> witnesses) {
+        note("a gateway is absent, and so are the workers at %s, which witness the commits meanwhile. Bring back either"
+                .formatted(names(witnesses.stream().map(Seat::address))));
+    }
+
+    void byKnowledgeOf(Collection<Seat> witnesses) {
+        note(
+                "the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back. Bring back the absent gateway"
+                        .formatted(names(witnesses.stream().map(Seat::address))));
+    }
+
+    void byForkWith(Collection<Address> gateways) {
+        note(
+                "the log at %s has parted from this gateway's, so a leader was resumed from a snapshot. Bring back the absent gateway"
+                        .formatted(names(gateways.stream())));
+    }
+
+    private static String names(Stream<Address> addresses) {
+        return addresses.map(Address::toString).sorted().collect(joining(", "));
+    }
+
+    private synchronized void note(String why) {
+        if (reason().isEmpty()) {
+            waitLogger = new WaitLogger();
+        }
+        reason = Optional.of(why);
+        lapses = Deadline.after(LASTS);
+        waitLogger.waiting("The catalog waits, because %s. If that cannot be done, see 'weft recover'".formatted(why));
+    }
+
+    /** A quorum was met after all. */
+    synchronized void end() {
+        reason = Optional.empty();
+    }
+
+    /** Continues a sentence after "because". */
+    synchronized Optional<String> reason() {
+        return reason.filter(_ -> !lapses.passed());
+    }
+}

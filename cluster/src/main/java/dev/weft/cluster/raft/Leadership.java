@@ -1,0 +1,111 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.raft.ReadIndex.Lead;
+import dev.weft.cluster.rpc.Address;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Who leads, and whether the leader may answer: its {@link Reign}, and what each {@link Witness} tells it of the {@link Timeline}. */
+final class Leadership {
+    /**
+     * How long to wait for the leader. It is short enough for one call to the catalog to turn from a frozen leader to
+     * its successor.
+     */
+    static final Duration TIMEOUT = Duration.ofMillis(1500);
+
+    private static final Logger log = Logger.get(Leadership.class);
+
+    private final ReplicaSupervisor supervisor;
+    private final Supplier<Snapshot> latest;
+    private final ReadIndex readIndex = new ReadIndex();
+    private volatile @Nullable Reign reign;
+
+    Leadership(ReplicaSupervisor supervisor, Supplier<Snapshot> latest) {
+        this.supervisor = supervisor;
+        this.latest = latest;
+    }
+
+    Address requireLeader() {
+        Optional<String> reason = supervisor.whyNotAnswering();
+        if (reason.isPresent()) {
+            throw new GatewayNotAnswering(reason.get());
+        }
+        checkUndoubted();
+        return supervisor.leader().orElseThrow(() -> supervisor.replica().failure("The gateways have no leader"));
+    }
+
+    /** On the leader, how far a gateway must have applied the log to show every change that was confirmed before this call. */
+    LogPosition readIndex() throws InterruptedException {
+        Replica replica = supervisor.replica();
+        Lead lead = readIndex.confirm(replica);
+        reignOf(replica, lead).checkAnswers();
+        return lead.readIndex();
+    }
+
+    /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */
+    Reign reign() throws InterruptedException {
+        Replica replica = supervisor.replica();
+        Reign known = reign;
+        if (known == null || !known.isOf(replica, replica.term()) || !replica.isLeader()) {
+            return reignOf(replica, readIndex.confirm(replica));
+        }
+        checkUndoubted();
+        return known;
+    }
+
+    /** Every read and change comes by here first, so the first call of a term sees just what the leader inherited. */
+    private synchronized Reign reignOf(Replica replica, Lead lead) {
+        checkUndoubted();
+        long term = lead.readIndex().term();
+        Reign current = reign;
+        if (current == null || !current.isOf(replica, term)) {
+            if (!replica.equals(supervisor.replica()) || replica.term() != term) {
+                throw new ClusterException("This gateway does not lead");
+            }
+            current = new Reign(replica, term, latest.get(), lead.unvouched());
+            reign = current;
+        }
+        return current;
+    }
+
+    private void checkUndoubted() {
+        Optional<Timeline.Doubt> doubt = Timeline.doubtIn(latest.get());
+        if (doubt.isPresent()) {
+            throw new GatewayNotAnswering(doubt.get().reason());
+        }
+    }
+
+    /** On the leader, returns what the worker is to remember from now on, which includes all that it had seen. */
+    Timeline.Sighting hear(Witness.Testimony testimony) throws InterruptedException {
+        requireLeader();
+        Reign current = reign();
+        Snapshot snapshot = latest.get();
+        if (!snapshot.get(RaftCatalog.CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
+            throw new ClusterException("That node is no witness for this cluster");
+        }
+        if (testimony.contradicts(snapshot)) {
+            // The worker may be ahead of a leader that was replaced, or is slow to apply. Only a fresh read is proof.
+            Replica replica = supervisor.replica();
+            Lead lead = readIndex.confirm(replica);
+            Deadline deadline = Deadline.after(TIMEOUT);
+            replica.awaitApplied(lead.readIndex(), deadline);
+            current = reignOf(replica, lead);
+            snapshot = latest.get();
+            if (testimony.contradicts(snapshot)) {
+                Timeline.Doubt doubt = new Timeline.Doubt(testimony.node(), testimony.newestRevision());
+                log.error("The gateways stop answering, because %s", doubt.reason());
+                current.object(doubt, snapshot, deadline);
+                throw new GatewayNotAnswering(doubt.reason());
+            }
+        }
+        current.heard(testimony.node());
+        return Timeline.Sighting.of(snapshot);
+    }
+}

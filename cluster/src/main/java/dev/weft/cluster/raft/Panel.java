@@ -1,0 +1,96 @@
+package dev.weft.cluster.raft;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Peer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The workers that witness the catalog's commits while a gateway is absent. The leader names them in the log.
+ *
+ * <p>A panel of three or five <i>binds</i>: without a majority of it, only all the gateways together may go on. A panel of
+ * one cannot bind, or that worker's failure would stop the catalog. Its witness may object, but its silence holds up no
+ * majority that includes the {@code core}. See journal/witnesses.md.
+ *
+ * @param term of the leader that named it
+ * @param core under a panel of one, the gateways that are left once a bare majority is. Otherwise it is empty
+ */
+record Panel(long term, Set<Seat> seats, Set<Address> core) {
+    static final String KEY = "cluster/witnesses";
+    static final Panel NONE = new Panel(0, Set.of(), Set.of());
+
+    private static final int SEATS_MAX = 5;
+    private static final int SEATS_TO_BIND = 3;
+
+    /** @param token names the witness's memory. A worker that has lost its file draws another, and so has no seat */
+    record Seat(String id, Address address, long token) implements Peer {}
+
+    /** @param present the voters that answer the leader */
+    static Panel of(long term, Set<Seat> seats, Voters voters, Set<Address> present) {
+        boolean bare = voters.previous().isEmpty()
+                && present.size() == voters.current().size() / 2 + 1;
+        return new Panel(term, seats, bare && !seats.isEmpty() && seats.size() < SEATS_TO_BIND ? present : Set.of());
+    }
+
+    /**
+     * Chooses an odd number of the workers, in as many racks as there are, and on machines of their own if there are such.
+     * Otherwise those who have a seat keep it.
+     */
+    static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
+        List<Member> gateways = members.stream().filter(Member::gateway).toList();
+        List<Member> left = new ArrayList<>(members);
+        left.removeIf(member -> member.gateway() || member.state() != Member.State.ACTIVE);
+        int size = Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
+        List<Member> chosen = new ArrayList<>();
+        while (chosen.size() < size) {
+            Member next = left.stream()
+                    .min(comparingLong((Member one) -> sharingMachine(one, gateways) + sharingMachine(one, chosen))
+                            .thenComparingLong(one -> sharingRack(one, chosen))
+                            .thenComparing(one -> !isSeated.test(one))
+                            .thenComparing(Member::id))
+                    .orElseThrow();
+            left.remove(next);
+            chosen.add(next);
+        }
+        return chosen;
+    }
+
+    private static long sharingMachine(Member one, List<Member> others) {
+        return others.stream()
+                .filter(other -> other.machine().equals(one.machine()))
+                .count();
+    }
+
+    private static long sharingRack(Member one, List<Member> others) {
+        return others.stream().filter(other -> other.rack().equals(one.rack())).count();
+    }
+
+    /** The panel as it counts in a term. A recovery may give up what witnesses have seen, so it dismisses them. */
+    Panel in(long laterTerm) {
+        return Lineage.startOf(laterTerm) > term ? NONE : this;
+    }
+
+    boolean isSameAs(Panel other) {
+        return seats.equals(other.seats) && core.equals(other.core);
+    }
+
+    boolean binds() {
+        return seats.size() >= SEATS_TO_BIND;
+    }
+
+    boolean hasMajority(Predicate<Seat> counts) {
+        return seats.stream().filter(counts).count() > seats.size() / 2;
+    }
+
+    /** Whether nothing is confirmed without this gateway, unless a majority of the panel has witnessed it. */
+    boolean answersFor(Address gateway) {
+        return binds() || core.contains(gateway);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** A gateway's calls to the {@link WitnessSeat} of workers. Each throws a {@link ClusterException} if it gets no answer. */
+final class PanelCaller {
+    /** How long to wait for the slowest gateway, once a majority has answered, before the witnesses are asked. */
+    static final Duration GRACE = Duration.ofMillis(10);
+
+    /** After so long a witness counts as silent. A later answer still counts. */
+    static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A witness's disk may be as slow as a gateway's. */
+    private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Rpc rpc;
+    private final Executor threads;
+    private final CallLimit limit = new CallLimit();
+
+    PanelCaller(Rpc rpc, Executor threads) {
+        this.rpc = rpc;
+        this.threads = threads;
+    }
+
+    Executor threads() {
+        return threads;
+    }
+
+    /** The seats that these workers can take. Those that do not answer are left out. */
+    Map<Member, Seat> enrol(Collection<Member> workers) {
+        return FanOut.ask(
+                workers,
+                Function.identity(),
+                worker -> new Seat(worker.id(), worker.address(), rpc.call(worker, WitnessSeat.ENROL, null, TIMEOUT)),
+                threads);
+    }
+
+    Witnessed look(Seat seat) {
+        return promise(seat, 0);
+    }
+
+    Witnessed promise(Seat seat, long term) {
+        return limit.call(
+                seat.address(),
+                () -> rpc.call(seat, WitnessSeat.PROMISE, new WitnessSeat.Promise(seat.token(), term), TIMEOUT));
+    }
+
+    /** Asks each for a promise, and returns the answers that came. */
+    Map<Seat, Witnessed> promises(Collection<Seat> seats, long term) {
+        return FanOut.ask(seats, Function.identity(), seat -> promise(seat, term), threads);
+    }
+
+    Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
+        return rpc.call(
+                seat, WitnessSeat.RECORD, new WitnessSeat.Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.weft.cluster.raft;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import dev.weft.cluster.base.BanList;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.rpc.Address;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** On the leader, keeps the {@link Panel} filled with workers that are well. */
+final class PanelKeeper {
+    static final Duration PERIOD = Duration.ofMillis(200);
+
+    private static final Logger log = Logger.get(PanelKeeper.class);
+    private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);
+    private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
+
+    private final ReplicaSupervisor supervisor;
+    private final Leadership leadership;
+    private final Supplier<List<Member>> alive;
+    private final BanList<String> unwell = new BanList<>(Duration.ofSeconds(10));
+    private Map<Member, Seat> enrolled = Map.of();
+    private Deadline checkDue = Deadline.after(Duration.ZERO);
+
+    PanelKeeper(ReplicaSupervisor supervisor, Leadership leadership, Supplier<List<Member>> alive) {
+        this.supervisor = supervisor;
+        this.leadership = leadership;
+        this.alive = alive;
+    }
+
+    void step() {
+        try {
+            if (supervisor.leads() && !supervisor.replica().isOnlyVoter()) {
+                keep(supervisor.replica());
+            }
+        } catch (ClusterException _) {
+            // The lead has changed, or the entry is still under way. The next step sees which.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void keep(Replica replica) throws InterruptedException {
+        long term = replica.term();
+        Quorum quorum = replica.quorum(term);
+        if (quorum.panels().size() > 1) {
+            return;
+        }
+        Panel current = quorum.panels().getFirst();
+        Set<String> seated = current.seats().stream().map(Seat::id).collect(toUnmodifiableSet());
+        long now = System.nanoTime() / 1_000_000;
+        List<Member> chosen = Panel.choose(
+                alive.get().stream()
+                        .filter(member -> !unwell.isBanned(member.id(), now))
+                        .toList(),
+                member -> seated.contains(member.id()));
+        if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
+            enrolled = replica.witnesses().enrol(chosen);
+            checkDue = Deadline.after(CHECK_PERIOD);
+        }
+        if (enrolled.size() < chosen.size()) {
+            chosen.stream().filter(one -> !enrolled.containsKey(one)).forEach(one -> unwell.ban(one.id(), now));
+            return;
+        }
+        Set<Address> present = new HashSet<>(quorum.voters().current());
+        present.removeAll(replica.absentFollowers());
+        Panel wanted = Panel.of(term, Set.copyOf(enrolled.values()), quorum.voters(), present);
+        if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
+            Transaction naming = LogEntries.naming(wanted);
+            leadership.reign().submit(naming.requestId(), naming.encode(), Deadline.after(SUBMIT_WAIT));
+            if (!wanted.seats().equals(current.seats())) {
+                log.info(
+                        "While a gateway is absent, the catalog's witnesses are %s",
+                        chosen.stream().map(Member::address).toList());
+            }
+        }
+    }
+}

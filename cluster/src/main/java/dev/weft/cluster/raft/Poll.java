@@ -1,0 +1,115 @@
+package dev.weft.cluster.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.rpc.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a {@link Quorum} for one election or read. The witnesses are asked only if a majority of the gateways is not enough. */
+final class Poll {
+    private final Quorum quorum;
+    private final Predicate<Seat> agrees;
+    private final Duration grace;
+    private final Executor threads;
+    private final Set<Address> answered = new HashSet<>();
+    private final Set<Address> supporting = new HashSet<>();
+    private final Set<Address> counted = new HashSet<>();
+    private final Map<Seat, Word> words = new HashMap<>();
+    private int awaitedWitnesses;
+    private @Nullable Deadline graceEnds;
+    private @Nullable Deadline patienceEnds;
+
+    /**
+     * @param agrees calls a witness
+     * @param grace how long to wait for the other gateways, once there is a majority
+     */
+    Poll(Quorum quorum, Address self, Predicate<Seat> agrees, Duration grace, Executor threads) {
+        this.quorum = quorum;
+        this.agrees = agrees;
+        this.grace = grace;
+        this.threads = threads;
+        answered.add(self);
+        supporting.add(self);
+        counted.add(self);
+    }
+
+    /** @param counts false if Raft would count this gateway's support, but its log has parted from ours */
+    synchronized void supportedBy(Address gateway, boolean counts) {
+        supporting.add(gateway);
+        if (counts) {
+            counted.add(gateway);
+        }
+        endedWith(gateway);
+    }
+
+    /** The gateway has answered, or never will. */
+    synchronized void endedWith(Address gateway) {
+        answered.add(gateway);
+        notifyAll();
+    }
+
+    /** Tells whether the quorum was met in time. */
+    synchronized boolean await(Deadline deadline) throws InterruptedException {
+        while (!quorum.isMet(counted, words)) {
+            boolean allAnswered = answered.containsAll(quorum.voters().all());
+            if (graceEnds == null && quorum.voters().isMajority(supporting)) {
+                graceEnds = Deadline.after(grace);
+            }
+            if (graceEnds != null && patienceEnds == null && (allAnswered || graceEnds.passed())) {
+                askWitnesses();
+            }
+            boolean wordsAreDue = words.size() < quorum.seats().size();
+            Deadline nextStep = patienceEnds == null ? graceEnds : wordsAreDue ? patienceEnds : null;
+            if (wordsAreDue && patienceEnds != null && patienceEnds.passed()) {
+                quorum.seats().forEach(seat -> words.putIfAbsent(seat, Word.SILENT));
+            } else if (deadline.passed() || (allAnswered && awaitedWitnesses == 0)) {
+                return false;
+            } else {
+                Duration wait = nextStep == null ? deadline.remaining() : deadline.remainingUpTo(nextStep.remaining());
+                NANOSECONDS.timedWait(this, wait.toNanos());
+            }
+        }
+        return true;
+    }
+
+    private void askWitnesses() {
+        patienceEnds = Deadline.after(PanelCaller.PATIENCE);
+        for (Seat seat : quorum.seats()) {
+            awaitedWitnesses++;
+            threads.execute(() -> heard(seat, ask(seat)));
+        }
+    }
+
+    private Word ask(Seat seat) {
+        try {
+            return agrees.test(seat) ? Word.AGREES : Word.OBJECTS;
+        } catch (ClusterException _) {
+            return Word.SILENT;
+        }
+    }
+
+    private synchronized void heard(Seat seat, Word word) {
+        awaitedWitnesses--;
+        words.put(seat, word);
+        notifyAll();
+    }
+
+    /** After a poll that failed: the witnesses that were asked in vain, if there are any. */
+    synchronized Optional<Set<Seat>> silentWitnesses() {
+        Set<Seat> silent = new HashSet<>(words.keySet());
+        silent.removeIf(seat -> words.get(seat) != Word.SILENT);
+        return silent.isEmpty() ? Optional.empty() : Optional.of(silent);
+    }
+}

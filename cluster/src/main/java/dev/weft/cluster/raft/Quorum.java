@@ -1,0 +1,97 @@
+package dev.weft.cluster.raft;
+
+import static java.util.Comparator.reverseOrder;
+import static java.util.stream.Collectors.toSet;
+
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.rpc.Address;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Who must agree to a commit, an election or a read, as pure functions: all the gateways, or a majority of them and a
+ * majority of the {@link Panel}. Two majorities of gateways may share just the one that has forgotten. Two of these quorums
+ * share a majority of the gateways, or a witness.
+ *
+ * @param panels the last that is known to be committed, and all later ones in the log. Each must be satisfied, as both
+ *     sets of voters must be while those change
+ */
+record Quorum(Voters voters, List<Panel> panels) {
+    /** What a witness has said. One whose answer may still come has no word. */
+    enum Word {
+        AGREES,
+        OBJECTS,
+        SILENT
+    }
+
+    Set<Seat> seats() {
+        return panels.stream().flatMap(panel -> panel.seats().stream()).collect(toSet());
+    }
+
+    /** @param gateways those that agree */
+    boolean isMet(Set<Address> gateways, Map<Seat, Word> words) {
+        return voters.isMajority(gateways)
+                && (gateways.containsAll(voters.all())
+                        || panels.stream().allMatch(panel -> allows(panel, gateways, words)));
+    }
+
+    private static boolean allows(Panel panel, Set<Address> gateways, Map<Seat, Word> words) {
+        return panel.hasMajority(seat -> words.get(seat) == Word.AGREES)
+                || (!panel.binds()
+                        && gateways.containsAll(panel.core())
+                        && panel.seats().stream().allMatch(seat -> words.get(seat) == Word.SILENT));
+    }
+
+    /**
+     * Whether a candidate's unconfirmed entries are a branch that can never win, and must go so that another log can.
+     *
+     * @param gateways those from whose logs the candidate's {@linkplain History#forksFrom forks}
+     * @param witnesses the same of the witnesses
+     */
+    boolean disowns(Set<Address> gateways, Set<Seat> witnesses) {
+        return voters.isMajority(gateways) || panels.stream().anyMatch(panel -> panel.hasMajority(witnesses::contains));
+    }
+
+    /** The highest index that a majority of the gateways has synced, or -1. This is what the witnesses are shown. */
+    long reachedByMajority(Map<Address, Long> synced) {
+        return highest(synced.values().stream(), index -> voters.isMajority(reaching(synced, index)));
+    }
+
+    /**
+     * The highest index that the leader of a term may confirm, or -1.
+     *
+     * @param heard the latest answer of each witness
+     * @param silent the witnesses that have stopped answering
+     */
+    long confirmable(long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Set<Seat> silent) {
+        Map<Seat, Long> vouched = new HashMap<>();
+        Map<Seat, Word> otherwise = new HashMap<>();
+        silent.forEach(seat -> otherwise.put(seat, Word.SILENT));
+        heard.forEach((seat, witnessed) -> {
+            vouched.put(seat, witnessed.vouchesUpTo(term, log));
+            if (!witnessed.upholds(term, log)) {
+                otherwise.put(seat, Word.OBJECTS);
+            }
+        });
+        return highest(Stream.concat(synced.values().stream(), vouched.values().stream()), index -> {
+            Map<Seat, Word> words = new HashMap<>(otherwise);
+            reaching(vouched, index).forEach(seat -> words.put(seat, Word.AGREES));
+            return isMet(reaching(synced, index), words);
+        });
+    }
+
+    private static long highest(Stream<Long> indices, Predicate<Long> suffices) {
+        return indices.sorted(reverseOrder()).filter(suffices).findFirst().orElse(-1L);
+    }
+
+    private static <K> Set<K> reaching(Map<K, Long> indices, long index) {
+        return indices.entrySet().stream()
+                .filter(one -> one.getValue() >= index)
+                .map(Map.Entry::getKey)
+                .collect(toSet());
+    }
+}

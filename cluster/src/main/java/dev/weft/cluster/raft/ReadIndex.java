@@ -1,0 +1,100 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.rpc.Address;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Raft's read index: our last commit, once a {@link Quorum} has said, after we read it, that it knows no later term. Ratis
+ * has its own, but skips the majority when nothing was committed since the last read, and so lets a replaced leader answer.
+ */
+final class ReadIndex {
+    private final CallLimit limit = new CallLimit();
+
+    /** @param unvouched whether a gateway of the confirming majority may be on an old disk that nobody has noticed */
+    record Lead(LogPosition readIndex, boolean unvouched) {}
+
+    /** @throws ClusterException if the replica does not lead, or no quorum confirms that */
+    Lead confirm(Replica replica) throws InterruptedException {
+        long term = replica.term();
+        LogPosition lastCommit = replica.lastCommitAsLeaderOf(term)
+                .orElseThrow(() -> new ClusterException("This gateway does not lead"));
+        return new Round(replica, lastCommit).run();
+    }
+
+    private final class Round {
+        private final Replica replica;
+        private final long term;
+        private final AtomicLong index;
+        private volatile boolean unvouched;
+
+        Round(Replica replica, LogPosition lastCommit) {
+            this.replica = replica;
+            this.term = lastCommit.term();
+            this.index = new AtomicLong(lastCommit.index());
+        }
+
+        Lead run() throws InterruptedException {
+            Quorum quorum = replica.quorum(term);
+            Executor threads = replica.witnesses().threads();
+            Duration grace = replica.absentFollowers().isEmpty() ? PanelCaller.GRACE : Duration.ZERO;
+            Poll poll = new Poll(quorum, replica.address(), this::isUpheldBy, grace, threads);
+            BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
+            for (Address other : quorum.voters().all()) {
+                if (!other.equals(replica.address())) {
+                    threads.execute(() -> ask(other, poll));
+                }
+            }
+            if (!poll.await(Deadline.after(Leadership.TIMEOUT))) {
+                poll.silentWitnesses().ifPresent(replica.holdUp()::bySilenceOf);
+                throw replica.failure("No majority confirms that this gateway leads");
+            }
+            if (!answersCount.getAsBoolean() || !replica.leadsIn(term)) {
+                throw new ClusterException("No majority confirms that this gateway leads");
+            }
+            if (index.get() <= replica.log().commitIndex()) {
+                replica.holdUp().end();
+            }
+            return new Lead(
+                    new LogPosition(term, index.get()),
+                    unvouched || replica.gate().isUnvouched());
+        }
+
+        private void ask(Address other, Poll poll) {
+            try {
+                Loyalty loyalty = limit.call(
+                        other,
+                        () -> Json.read(
+                                replica.quorumCaller()
+                                        .call(other, Loyalty.ASK, new byte[0], Leadership.TIMEOUT)
+                                        .array(),
+                                Loyalty.class));
+                replica.heardAsLeader(term, loyalty.last());
+                if (loyalty.unvouched()) {
+                    unvouched = true;
+                }
+                if (loyalty.upholds(term, replica.log())) {
+                    index.accumulateAndGet(loyalty.mayHaveConfirmed(term), Math::max);
+                    poll.supportedBy(other, true);
+                }
+            } catch (ClusterException _) {
+                // The poll goes on without this gateway.
+            } finally {
+                poll.endedWith(other);
+            }
+        }
+
+        private boolean isUpheldBy(Seat seat) {
+            Witnessed witnessed = replica.witnesses().look(seat);
+            replica.heardAsLeader(term, witnessed);
+            index.accumulateAndGet(witnessed.vouchesUpTo(term, replica.log()), Math::max);
+            return witnessed.upholds(term, replica.log());
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.weft.cluster.raft;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Rpc;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's part in a {@link Panel}: it keeps what it has {@link Witnessed} in a file, which it syncs before it answers. */
+public final class WitnessSeat {
+    /** Shows that the worker can write, and returns its token. */
+    static final Endpoint<Void, Long> ENROL = new Endpoint<>("witness.enrol", Void.class, Long.class);
+
+    /** Returns what the witness remembered before. A promise of term 0 only looks. */
+    static final Endpoint<Promise, Witnessed> PROMISE =
+            new Endpoint<>("witness.promise", Promise.class, Witnessed.class);
+
+    /** Returns what the witness remembers afterwards. */
+    static final Endpoint<Showing, Witnessed> RECORD = new Endpoint<>("witness.record", Showing.class, Witnessed.class);
+
+    private static final byte FORMAT = 1;
+    private static final int BYTES = 1 + 5 * Long.BYTES + Integer.BYTES;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    record Promise(long token, long term) {}
+
+    record Showing(long token, EntryId replaced, EntryId entry) {}
+
+    private record Memory(long token, Witnessed witnessed) {}
+
+    private final Path file;
+    private final Supplier<String> owner;
+
+    /** What is known to be on the disk. It is null until the file has been read. */
+    private volatile @Nullable Memory saved;
+
+    /** @param owner names the node and its cluster, so that a file which was made for others counts as damaged */
+    public WitnessSeat(Path file, Supplier<String> owner) {
+        this.file = file;
+        this.owner = owner;
+    }
+
+    public void serve(Rpc rpc) {
+        rpc.handle(ENROL, _ -> enrol());
+        rpc.handle(PROMISE, promise -> promise.term == 0 ? recall(promise.token) : promise(promise));
+        rpc.handle(RECORD, this::record);
+    }
+
+    private synchronized long enrol() throws IOException {
+        Memory memory = load().orElseGet(() -> new Memory(RANDOM.nextLong(), Witnessed.NOTHING));
+        save(memory);
+        return memory.token;
+    }
+
+    private synchronized Witnessed promise(Promise promise) throws IOException {
+        Witnessed before = recall(promise.token);
+        change(promise.token, before, before.promise(promise.term));
+        return before;
+    }
+
+    private synchronized Witnessed record(Showing showing) throws IOException {
+        Witnessed before = recall(showing.token);
+        Witnessed after = before.record(showing.replaced, showing.entry);
+        change(showing.token, before, after);
+        return after;
+    }
+
+    private void change(long token, Witnessed before, Witnessed after) throws IOException {
+        if (!after.equals(before)) {
+            save(new Memory(token, after));
+        }
+    }
+
+    /** Takes no lock once the file has been read, so that a read does not wait for another's sync. */
+    private Witnessed recall(long token) throws IOException {
+        Memory known = saved;
+        return (known == null ? load() : Optional.of(known))
+                .filter(memory -> memory.token == token)
+                .orElseThrow(() -> new ClusterException("This node has lost what it had witnessed"))
+                .witnessed;
+    }
+
+    private synchronized Optional<Memory> load() throws IOException {
+        if (saved == null && !Files.notExists(file)) {
+            byte[] bytes = Arrays.copyOf(Files.readAllBytes(file), BYTES);
+            ByteBuffer fields = ByteBuffer.wrap(bytes).position(1);
+            long token = fields.getLong();
+            long term = fields.getLong();
+            EntryId last = new EntryId(new LogPosition(fields.getLong(), fields.getLong()), fields.getLong());
+            Memory found = new Memory(token, new Witnessed(term, last));
+            if (Arrays.equals(bytes, encode(found))) {
+                // The process before may have ended between its write and its sync.
+                save(found);
+            }
+        }
+        return Optional.ofNullable(saved);
+    }
+
+    /** Overwrites the file in place, which needs no free space. It lies within one sector, which is written whole or not at all. */
+    private void save(Memory memory) throws IOException {
+        byte[] bytes = encode(memory);
+        if (Files.notExists(file)) {
+            DurableFiles.replace(file, bytes);
+        } else {
+            try (FileChannel channel = FileChannel.open(file, WRITE)) {
+                ByteBuffer buffer = ByteBuffer.wrap(bytes);
+                while (buffer.hasRemaining()) {
+                    channel.write(buffer);
+                }
+                channel.force(false);
+            }
+            if (saved == null) {
+                DurableFiles.sync(file.resolveSibling("."));
+            }
+        }
+        saved = memory;
+    }
+
+    private byte[] encode(Memory memory) {
+        EntryId last = memory.witnessed.last();
+        ByteBuffer bytes = ByteBuffer.allocate(BYTES)
+                .put(FORMAT)
+                .putLong(memory.token)
+                .putLong(memory.witnessed.term())
+                .putLong(last.term())
+                .putLong(last.index())
+                .putLong(last.nonce());
+        CRC32C crc = new CRC32C();
+        crc.update(owner.get().getBytes(StandardCharsets.UTF_8));
+        crc.update(bytes.array(), 0, bytes.position());
+        return bytes.putInt((int) crc.getValue()).array();
+    }
+}

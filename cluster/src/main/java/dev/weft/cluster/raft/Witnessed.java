@@ -1,0 +1,39 @@
+package dev.weft.cluster.raft;
+
+/**
+ * All that a witness remembers, and the rules by which that changes. It is what a Raft voter remembers, without the log.
+ *
+ * @param term the witness helps no leader of an earlier term, and no candidate of this one
+ * @param last the latest entry that a leader has shown it, which a majority of the gateways had synced by then
+ */
+record Witnessed(long term, EntryId last) {
+    static final Witnessed NOTHING = new Witnessed(0, EntryId.NONE);
+
+    Witnessed promise(long newTerm) {
+        return new Witnessed(Math.max(term, newTerm), last);
+    }
+
+    /**
+     * Takes an entry of its leader's own term. Within a term the leader must name the entry that it replaces, so that one
+     * which has been resumed cannot write over what it showed before.
+     */
+    Witnessed record(EntryId replaced, EntryId entry) {
+        boolean follows = last.term() < entry.term() || (last.equals(replaced) && last.index() < entry.index());
+        return entry.term() >= term && follows ? new Witnessed(entry.term(), entry) : this;
+    }
+
+    /** Whether a witness that remembered this, before it was asked for its promise, gives the candidate its vote. */
+    boolean elects(long candidateTerm, History candidate) {
+        return term < candidateTerm && candidate.covers(last);
+    }
+
+    /** Whether the witness knows of no later leader, and of no change that this one lacks. */
+    boolean upholds(long leaderTerm, History leader) {
+        return term <= leaderTerm && leader.covers(last);
+    }
+
+    /** The index up to which the witness keeps any later leader from dropping this one's log, or -1. */
+    long vouchesUpTo(long leaderTerm, History leader) {
+        return last.term() == leaderTerm && leader.holds(last) ? last.index() : -1;
+    }
+}

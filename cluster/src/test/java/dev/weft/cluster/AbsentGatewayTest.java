@@ -1,0 +1,200 @@
+package dev.weft.cluster;
+
+import static dev.weft.cluster.TestCluster.await;
+import static dev.weft.cluster.TestCluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three gateways, numbered 0 to 2, of which one is absent while workers witness the commits. */
+@Execution(ExecutionMode.CONCURRENT)
+final class AbsentGatewayTest {
+    private TestCluster cluster;
+
+    @TempDir
+    Path root;
+
+    private void start(int workers) {
+        cluster = new TestCluster(root, 3, workers);
+        cluster.put(0, "key", "old");
+        if (workers > 0) {
+            awaitPanel(panel -> panel.get("seats").size() == workers, 0, 1, 2);
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void twoGatewaysWithSoundDisksServeWhileTheThirdIsDown(int workers) {
+        start(workers);
+        cluster.stop(2);
+        cluster.put(0, "key", "new");
+        awaitPanel(panel -> workers == 3 || !panel.get("core").isEmpty(), 0, 1);
+        for (int restarted : List.of(1, 0)) {
+            cluster.stop(restarted);
+            cluster.start(restarted);
+            assertThat(cluster.get(restarted, "key")).contains("new");
+        }
+        cluster.put(1, "key", "newer");
+        cluster.start(2);
+        assertThat(cluster.get(2, "key")).contains("newer");
+        assertThat(Lineage.startOf(cluster.catalog(2).latest().revision())).isZero();
+    }
+
+    /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */
+    @Test
+    @KnownBug(value = "restart-with-a-gateway-down-stops-the-catalog", failsWith = "two gateways of three serve")
+    void twoGatewaysWithSoundDisksServeWithoutWorkers() {
+        start(0);
+        cluster.stop(2, 1);
+        cluster.launch(1);
+        assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(cluster.catalog(0)::snapshot)))
+                .as("two gateways of three serve")
+                .isTrue();
+    }
+
+    @Test
+    void anOldDiskThatLacksAWitnessedChangeWaitsForTheGatewayThatHasIt() throws IOException {
+        start(3);
+        cluster.stop(1);
+        cluster.backUp(1);
+        cluster.start(1);
+        cluster.isolate(2);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1, 3, 4, 5);
+        cluster.restore(1);
+        cluster.heal();
+        cluster.launch(1, 3, 4, 5);
+
+        await("its reason", () -> cluster.whyEmptyGatewayWaits(1).contains("only an absent gateway has"));
+        assertThat(cluster.nodeIfStarted(1)).isEmpty();
+        cluster.start(0);
+        assertThat(cluster.get(1, "key")).contains("new");
+    }
+
+    /** The gateway that was cut off does not know that the other two went on, and the one worker was out of their reach. */
+    @Test
+    void aSingleWitnessVouchesForNoGatewayThatTheOthersMayHaveLeftOut() throws IOException {
+        start(1);
+        cluster.stop(1);
+        cluster.backUp(1);
+        cluster.start(1);
+        awaitPanel(panel -> panel.get("core").isEmpty(), 0, 1, 2);
+        cluster.block((from, to) -> from >= 2 || to >= 2);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1);
+        cluster.restore(1);
+        cluster.heal();
+        cluster.launch(1);
+
+        assertThatThrownBy(cluster.catalog(2)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        assertThat(cluster.whyEmptyGatewayWaits(1)).contains("there is no answer from");
+        cluster.start(0);
+        assertThat(cluster.get(1, "key")).contains("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theLeaderAndAWitnessFailTogetherAndTheOtherWorkersAfterThem(int workers) {
+        start(workers);
+        int leader = cluster.awaitLeaderAmong(0, 1, 2);
+        int survivor = (leader + 1) % 3;
+        cluster.stop(leader);
+        for (int worker = 3; worker < 3 + workers; worker++) {
+            String id = cluster.node(worker).self().id();
+            cluster.stop(worker);
+            cluster.put(survivor, "key", id);
+            awaitPanel(panel -> !panel.toString().contains(id), survivor);
+        }
+        cluster.put(survivor, "key", "without workers");
+        assertThat(cluster.get((leader + 2) % 3, "key")).contains("without workers");
+    }
+
+    @Test
+    void allGatewaysNeedNoWitness() {
+        start(3);
+        cluster.stop(3, 4, 5);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1, 2);
+        cluster.start(0, 1, 2);
+        assertThat(cluster.get(0, "key")).contains("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a witness returns", "the operator recovers"})
+    void aGatewayAndMostWitnessesThatAreLostAtOnceStopTheCatalogUntil(String cure) {
+        start(3);
+        int leader = cluster.awaitLeaderAmong(0, 1, 2);
+        int survivor = (leader + 1) % 3;
+        cluster.block((from, to) -> IntStream.of(leader, 3, 4).anyMatch(lost -> lost == from || lost == to));
+        cluster.stop(leader, 3, 4);
+        await(
+                "a gateway's reason",
+                () -> IntStream.of(survivor, (leader + 2) % 3)
+                        .anyMatch(gateway -> whyUnavailable(gateway).contains("which witness the commits")));
+
+        cluster.heal();
+        if (cure.equals("a witness returns")) {
+            cluster.start(3);
+        } else {
+            assertThat(cluster.recover()).anyMatch(line -> line.contains("which witness the commits"));
+        }
+        assertThat(cluster.get(survivor, "key")).contains("old");
+        cluster.put(survivor, "key", "new");
+    }
+
+    @Test
+    void aWitnessThatHasLostItsFileGetsANewSeat() throws IOException {
+        start(1);
+        String before = panelAt(0).findPath("token").asText();
+        cluster.stop(3);
+        Files.delete(cluster.directory(3).resolve("cluster/witnessed"));
+        cluster.start(3);
+        awaitPanel(panel -> panel.get("seats").size() == 1, 0);
+        await(
+                "another token",
+                () -> !List.of("", before).contains(panelAt(0).findPath("token").asText()));
+    }
+
+    private String whyUnavailable(int gateway) {
+        try {
+            return "it has revision " + cluster.catalog(gateway).snapshot().revision();
+        } catch (CatalogUnavailable e) {
+            return e.getMessage();
+        }
+    }
+
+    private void awaitPanel(Predicate<JsonNode> condition, int... gateways) {
+        await("the panel", () -> IntStream.of(gateways).mapToObj(this::panelAt).allMatch(condition));
+    }
+
+    private JsonNode panelAt(int gateway) {
+        return cluster.catalog(gateway)
+                .latest()
+                .get("cluster/witnesses")
+                .map(entry -> Json.read(entry.json(), JsonNode.class))
+                .orElseGet(() -> Json.read("{\"seats\": [], \"core\": []}", JsonNode.class));
+    }
+}

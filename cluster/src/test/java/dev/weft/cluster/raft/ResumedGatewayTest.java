@@ -1,0 +1,325 @@
+package dev.weft.cluster.raft;
+
+import static dev.weft.cluster.TestCluster.await;
+import static dev.weft.cluster.TestCluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.QuorumCaller.Stamp;
+import dev.weft.cluster.raft.RatisTransport.FromFollower;
+import dev.weft.cluster.raft.RatisTransport.FromLeader;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Dispatcher;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.cluster.rpc.Unreachable;
+import dev.weft.knownbugs.KnownBug;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A process cannot be copied here. So a gateway is cut off, and stands still as its snapshot would, while the test says what
+ * it would have gone on to say. Then it is connected again. Calls are passed in memory.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+final class ResumedGatewayTest {
+    private final Map<Address, Node> nodes = new ConcurrentHashMap<>();
+    private final Set<Address> cutOff = ConcurrentHashMap.newKeySet();
+    private final List<Registration> parts = new ArrayList<>();
+    private final Map<Address, Stamp> lastStamps = new ConcurrentHashMap<>();
+    private final Map<Address, AppendEntriesRequestProto> lastHeartbeats = new ConcurrentHashMap<>();
+    private final Map<Address, RaftCatalog> catalogs = new ConcurrentHashMap<>();
+
+    /** The follower whose answers to {@link #leader} come from a future that it will forget. */
+    private volatile Address forgetful;
+
+    private Address leader;
+    private Address second;
+    private Address third;
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void stop() {
+        parts.forEach(Registration::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aFollowerThatIsResumedUndoesNoCommit(int workers) {
+        start(workers);
+        confirmAChangeThatOnlyTheLeaderKeeps();
+        await(
+                "a gateway's reason",
+                () -> List.of(second, third).stream()
+                        .map(this::read)
+                        .peek(answer -> assertThat(answer).isNotEqualTo("old"))
+                        .anyMatch(answer -> answer.contains("have witnessed a change that these gateways lack")));
+
+        cutOff.clear();
+        assertThat(awaitRead(second)).isEqualTo("new");
+    }
+
+    @Test
+    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "the confirmed change")
+    void aFollowerThatIsResumedWithoutWorkersUndoesNoCommit() {
+        start(0);
+        confirmAChangeThatOnlyTheLeaderKeeps();
+        assertThat(awaitRead(second)).as("the confirmed change").isEqualTo("new");
+    }
+
+    private void confirmAChangeThatOnlyTheLeaderKeeps() {
+        forgetful = second;
+        cutOff.addAll(List.of(second, third));
+        put(leader, "new");
+        forgetful = null;
+        cutOff.add(leader);
+        cutOff.removeAll(List.of(second, third));
+    }
+
+    /** Its clients make it write other entries, and more of them, under the indices that it has forgotten. */
+    @ParameterizedTest
+    @CsvSource({"0,true", "3,true", "3,false"})
+    void aLeaderThatIsResumedWritesOverNoCommit(int workers, boolean thirdIsPresent) {
+        start(workers);
+        AppendEntriesRequestProto heartbeat = freezeTheLeader();
+        LogEntryProto forgotten = entryAfter(heartbeat);
+        for (Address follower : thirdIsPresent ? List.of(second, third) : List.of(second)) {
+            sendInTheLeadersName(follower, heartbeat, forgotten);
+        }
+        if (!thirdIsPresent) {
+            cutOff.add(third);
+            showToTheWitnesses(LogEntries.idOf(forgotten));
+        }
+
+        RaftCatalog resumed = catalogs.get(leader);
+        List<CompletableFuture<Void>> clients = IntStream.range(0, 3)
+                .mapToObj(client -> Transaction.on(resumed.latest())
+                        .put("other/" + client, "value")
+                        .build())
+                .map(change -> CompletableFuture.runAsync(
+                        () -> await("a commit", () -> succeeds(() -> resumed.commit(change))),
+                        Thread::startVirtualThread))
+                .toList();
+        cutOff.remove(leader);
+        clients.forEach(CompletableFuture::join);
+
+        cutOff.clear();
+        for (Address gateway : catalogs.keySet()) {
+            assertThat(awaitRead(gateway)).isEqualTo("new");
+            assertThat(catalogs.get(gateway).latest().scan("other/")).hasSize(3);
+        }
+    }
+
+    /** Returns a heartbeat from after its last commit. */
+    private AppendEntriesRequestProto freezeTheLeader() {
+        catalogs.keySet().forEach(this::awaitRead);
+        lastHeartbeats.clear();
+        await("a heartbeat", () -> lastHeartbeats.containsKey(leader));
+        cutOff.add(leader);
+        return lastHeartbeats.get(leader);
+    }
+
+    private LogEntryProto entryAfter(AppendEntriesRequestProto heartbeat) {
+        Transaction change =
+                Transaction.on(catalogs.get(leader).latest()).put("key", "new").build();
+        return LogEntryProto.newBuilder()
+                .setTerm(heartbeat.getLeaderTerm())
+                .setIndex(heartbeat.getPreviousLog().getIndex() + 1)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.randomId().toByteString())
+                        .setCallId(LogEntries.newNonce())
+                        .setLogData(CatalogMachine.entry(change.encode()).getContent()))
+                .build();
+    }
+
+    private void sendInTheLeadersName(Address follower, AppendEntriesRequestProto heartbeat, LogEntryProto entry) {
+        AppendEntriesRequestProto.Builder request = heartbeat.toBuilder().addEntries(entry);
+        request.getServerRequestBuilder().setReplyId(Voters.id(follower).toByteString());
+        byte[] bytes = new FromLeader(heartbeat.getLeaderCommit(), EntryId.UNKNOWN).before(request.build());
+        ByteBuffer answer = nodes.get(follower)
+                .answer(RatisTransport.APPEND, new RpcMessage<>(lastStamps.get(leader), ByteBuffer.wrap(bytes)))
+                .data();
+        assertThat(FromFollower.read(answer).last()).isEqualTo(LogEntries.idOf(entry));
+    }
+
+    private void showToTheWitnesses(EntryId entry) {
+        PanelCaller caller = new PanelCaller(nodes.get(second), Runnable::run);
+        for (Panel.Seat seat : panelAt(second).seats()) {
+            assertThat(caller.record(seat, caller.look(seat).last(), entry).last())
+                    .isEqualTo(entry);
+        }
+    }
+
+    private void start(int workerCount) {
+        List<Member> workers = IntStream.range(0, workerCount)
+                .mapToObj(number -> "w" + number)
+                .map(id -> new Member(id, new Address(id, 1), id, "", false, true, 1, 1, Member.State.ACTIVE))
+                .toList();
+        for (Member worker : workers) {
+            new WitnessSeat(root.resolve(worker.id()), worker::id).serve(connect(worker.address()));
+        }
+        List<Address> gateways = IntStream.range(0, 3)
+                .mapToObj(number -> new Address("g" + number, 1))
+                .toList();
+        for (Address gateway : gateways) {
+            Node node = connect(gateway);
+            Path directory = root.resolve(gateway.host()).resolve("raft");
+            RaftCatalog catalog = new RaftCatalog(directory, gateway, gateways, () -> "", node, node, Runnable::run);
+            catalogs.put(gateway, catalog);
+            parts.add(catalog.keepWitnesses(() -> workers));
+            parts.add(catalog::close);
+        }
+        gateways.forEach(gateway -> put(gateway, "old"));
+        await(
+                "the panel",
+                () -> gateways.stream()
+                        .map(this::panelAt)
+                        .allMatch(panel -> panel.seats().size() == workerCount
+                                && panel.core().isEmpty()));
+        await(
+                "a leader",
+                () -> gateways.stream()
+                        .anyMatch(gateway -> catalogs.get(leader = gateway).isLeader()));
+        second = gateways.get((gateways.indexOf(leader) + 1) % 3);
+        third = gateways.get((gateways.indexOf(leader) + 2) % 3);
+    }
+
+    private Node connect(Address address) {
+        return nodes.computeIfAbsent(address, Node::new);
+    }
+
+    private Panel panelAt(Address gateway) {
+        return catalogs.get(gateway).latest().get(Panel.KEY, Panel.class).orElse(Panel.NONE);
+    }
+
+    private void put(Address gateway, String value) {
+        await(
+                "a commit",
+                () -> succeeds(() -> catalogs.get(gateway)
+                        .update(snapshot ->
+                                Transaction.on(snapshot).put("key", value).build())));
+    }
+
+    /** The value, or the error. */
+    private String read(Address gateway) {
+        try {
+            return catalogs.get(gateway).snapshot().get("key", String.class).orElseThrow();
+        } catch (CatalogUnavailable e) {
+            return e.getMessage();
+        }
+    }
+
+    private String awaitRead(Address gateway) {
+        await("a read", () -> succeeds(catalogs.get(gateway)::snapshot));
+        return catalogs.get(gateway).latest().get("key", String.class).orElseThrow();
+    }
+
+    /** What a gateway would say that votes for the caller, and writes all that it is sent. */
+    private static byte[] agreeTo(String endpoint, ByteBuffer request) throws IOException {
+        FromFollower behind = new FromFollower(EntryId.NONE);
+        if (endpoint.equals(Loyalty.ASK.name())) {
+            return Json.toBytes(new Loyalty(0, EntryId.NONE, -1, true, false));
+        }
+        if (endpoint.equals(RatisTransport.VOTE.name())) {
+            var vote = RequestVoteRequestProto.parseFrom(request);
+            var reply = RatisTransport.refusal(vote, vote.getCandidateTerm()).toBuilder();
+            reply.getServerReplyBuilder().setSuccess(true);
+            return behind.before(reply.build());
+        }
+        var append = appendIn(request);
+        long last = append.getPreviousLog().getIndex() + append.getEntriesCount();
+        return behind.before(AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RatisTransport.refusal(append.getServerRequest()).toBuilder()
+                        .setSuccess(true))
+                .setResult(AppendResult.SUCCESS)
+                .setTerm(append.getLeaderTerm())
+                .setMatchIndex(last)
+                .setNextIndex(last + 1)
+                .build());
+    }
+
+    private static AppendEntriesRequestProto appendIn(ByteBuffer request) throws IOException {
+        FromLeader.read(request);
+        return AppendEntriesRequestProto.parseFrom(request);
+    }
+
+    private final class Node implements Rpc {
+        private final Address address;
+        private final Dispatcher dispatcher = new Dispatcher();
+
+        Node(Address address) {
+            this.address = address;
+        }
+
+        @Override
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+            dispatcher.register(endpoint, handler);
+        }
+
+        @Override
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
+            try {
+                if (request.value() instanceof Stamp stamp) {
+                    lastStamps.put(address, stamp);
+                    if (peer.address().equals(forgetful) && address.equals(leader)) {
+                        return new RpcMessage<>(
+                                endpoint.responseType().cast(lastStamps.get(peer.address())),
+                                ByteBuffer.wrap(agreeTo(endpoint.name(), request.data())));
+                    }
+                }
+                if (endpoint.name().equals(RatisTransport.APPEND.name())) {
+                    Optional.of(appendIn(request.data().duplicate()))
+                            .filter(append -> append.getEntriesCount() == 0)
+                            .ifPresent(heartbeat -> lastHeartbeats.put(address, heartbeat));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            Node callee = nodes.get(peer.address());
+            if (callee == null || cutOff.contains(address) || cutOff.contains(peer.address())) {
+                throw new Unreachable(peer, "the network is cut", null);
+            }
+            return callee.answer(endpoint, request);
+        }
+
+        <Q, R> RpcMessage<R> answer(Endpoint<Q, R> endpoint, RpcMessage<Q> request) {
+            return Dispatcher.result(
+                    Peer.at(address), endpoint, dispatcher.answer(Dispatcher.request(endpoint, request)));
+        }
+    }
+}
