@@ -1,11 +1,14 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -16,17 +19,18 @@ final class Ballot {
     static final Duration WINDOW = Duration.ofMillis(1500);
 
     private final Replica replica;
+    private final ReplicaLog log;
     private final long term;
     private final Deadline end = Deadline.after(WINDOW);
     private final BooleanSupplier answersCount;
     private final Quorum quorum;
     private final Poll poll;
     private final Set<Address> forkedGateways = ConcurrentHashMap.newKeySet();
-    private final Set<Seat> forkedWitnesses = ConcurrentHashMap.newKeySet();
-    private final Set<Seat> knowingMore = ConcurrentHashMap.newKeySet();
+    private final Map<Seat, Witnessed> heard = new ConcurrentHashMap<>();
 
     Ballot(Replica replica, long term) {
         this.replica = replica;
+        this.log = replica.log();
         this.term = term;
         this.answersCount = replica.quorumCaller().watchAnswers();
         this.quorum = replica.quorum(term);
@@ -48,13 +52,8 @@ final class Ballot {
 
     private boolean isElectedBy(Seat seat) {
         Witnessed before = replica.witnesses().promise(seat, term);
-        if (replica.log().forksFrom(before.last())) {
-            forkedWitnesses.add(seat);
-        }
-        if (!replica.log().covers(before.last())) {
-            knowingMore.add(seat);
-        }
-        return before.elects(term, replica.log());
+        heard.put(seat, before);
+        return before.elects(term, log);
     }
 
     /**
@@ -64,8 +63,8 @@ final class Ballot {
      * @throws IOException if it may not
      */
     void count(Address voter, EntryId last) throws IOException {
-        boolean counts = replica.log().covers(last);
-        if (replica.log().forksFrom(last)) {
+        boolean counts = log.covers(last);
+        if (log.forksFrom(last)) {
             forkedGateways.add(voter);
         }
         poll.supportedBy(voter, counts);
@@ -89,12 +88,15 @@ final class Ballot {
     }
 
     private void lose() {
-        if (replica.log().lastEntry().term() >= term) {
+        if (log.lastEntry().term() >= term) {
             // Another has won meanwhile, and has changed the log that was compared.
             return;
         }
-        if (quorum.disowns(forkedGateways, forkedWitnesses)) {
-            replica.stopAsForgetful();
+        OptionalLong kept = quorum.disownedAfter(log, log.lastKnownCommit(term), forkedGateways, Map.copyOf(heard));
+        Set<Seat> knowingMore = Maps.filterValues(Map.copyOf(heard), witnessed -> !log.covers(witnessed.last()))
+                .keySet();
+        if (kept.isPresent()) {
+            replica.stopAsForgetful(kept.getAsLong());
         } else if (!knowingMore.isEmpty()) {
             replica.holdUp().byKnowledgeOf(knowingMore);
         } else if (!forkedGateways.isEmpty()) {

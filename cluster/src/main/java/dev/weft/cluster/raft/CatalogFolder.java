@@ -199,12 +199,12 @@ final class CatalogFolder {
         }
     }
 
-    /** Drops the entries beyond the mark, the newest first. */
-    void dropUnconfirmed() throws IOException {
+    /** Drops the entries beyond both the index and the mark, the newest first. */
+    void dropUnconfirmedAfter(long index) throws IOException {
         FolderSurvey survey = survey();
         long confirmed = survey.confirmed().orElse(survey.last()).index();
         for (LogSegmentFile segment : survey.segments().reversed()) {
-            segment.cutAfter(confirmed);
+            segment.cutAfter(Math.max(index, confirmed));
         }
     }
 

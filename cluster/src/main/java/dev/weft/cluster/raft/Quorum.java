@@ -3,11 +3,13 @@ package dev.weft.cluster.raft;
 import static java.util.Comparator.reverseOrder;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,13 +49,29 @@ record Quorum(Voters voters, List<Panel> panels) {
     }
 
     /**
-     * Whether a candidate's unconfirmed entries are a branch that can never win, and must go so that another log can.
+     * The index after which a candidate must drop its entries, if they are a branch that cannot win and keeps another from
+     * winning. Most gateways may be on a branch that was never confirmed. So unless most witnesses name one entry of another
+     * branch, all must answer, and the candidate keeps whatever any has seen.
      *
-     * @param gateways those from whose logs the candidate's {@linkplain History#forksFrom forks}
-     * @param witnesses the same of the witnesses
+     * @param forked the gateways from whose logs the candidate's {@linkplain History#forksFrom forks}
      */
-    boolean disowns(Set<Address> gateways, Set<Seat> witnesses) {
-        return voters.isMajority(gateways) || panels.stream().anyMatch(panel -> panel.hasMajority(witnesses::contains));
+    OptionalLong disownedAfter(History log, long committed, Set<Address> forked, Map<Seat, Witnessed> heard) {
+        Map<Seat, EntryId> seen = Maps.transformValues(heard, Witnessed::last);
+        boolean refuted = seen.values().stream()
+                .filter(log::forksFrom)
+                .anyMatch(entry -> isMajorityOfAPanel(seat -> entry.equals(seen.get(seat))));
+        boolean outvoted = seen.keySet().containsAll(seats())
+                && (voters.isMajority(forked)
+                        || isMajorityOfAPanel(Maps.filterValues(seen, log::forksFrom)::containsKey));
+        long kept = seen.values().stream()
+                .filter(entry -> !refuted && log.holds(entry))
+                .mapToLong(EntryId::index)
+                .reduce(committed, Math::max);
+        return (refuted || outvoted) && kept < log.lastEntry().index() ? OptionalLong.of(kept) : OptionalLong.empty();
+    }
+
+    private boolean isMajorityOfAPanel(Predicate<Seat> counts) {
+        return panels.stream().anyMatch(panel -> panel.hasMajority(counts));
     }
 
     /** The highest index that a majority of the gateways has synced, or -1. This is what the witnesses are shown. */

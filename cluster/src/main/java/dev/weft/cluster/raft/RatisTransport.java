@@ -301,8 +301,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         long term = link.commits.term();
         long nonce = replica.log().entryAt(index).map(EntryId::nonce).orElse(EntryId.UNKNOWN);
         FromLeader added = new FromLeader(replica.log().lastKnownCommit(term), nonce);
-        if (replica.isForgetful()) {
-            throw new IOException("The replica has stopped");
+        if (replica.keptUpTo().isPresent()) {
+            throw new IOException("The replica is about to drop these entries");
         }
         Duration presence = Duration.ZERO;
         try {

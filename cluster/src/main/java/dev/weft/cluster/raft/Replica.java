@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftGroup;
@@ -58,7 +59,7 @@ final class Replica implements AutoCloseable {
     private volatile RaftLog raftLog;
     private volatile Optional<String> doubt;
     private volatile boolean abandoned;
-    private volatile boolean forgetful;
+    private volatile OptionalLong keptUpTo = OptionalLong.empty();
 
     /**
      * @param folder has just been mended
@@ -191,20 +192,21 @@ final class Replica implements AutoCloseable {
         return abandoned;
     }
 
-    /** Stops because others have entries that this log's unconfirmed ones would replace. The successor begins without those. */
-    void stopAsForgetful() {
-        forgetful = true;
+    /** Stops because others have entries that ours beyond an index would replace. The successor begins without those. */
+    void stopAsForgetful(long keptIndex) {
+        keptUpTo = OptionalLong.of(keptIndex);
         stop("a leader has forgotten entries that it had written, as when a machine is resumed from a snapshot");
     }
 
-    boolean isForgetful() {
-        return forgetful;
+    /** The index that was given to {@link #stopAsForgetful}, if that was called. */
+    OptionalLong keptUpTo() {
+        return keptUpTo;
     }
 
     /** On the leader of a term, draws the conclusion from where another's log ends. */
     void heardAsLeader(long term, EntryId theirs) {
         if (log.hasForgotten(term, theirs) && leadsIn(term)) {
-            stopAsForgetful();
+            stopAsForgetful(commitIndex());
         }
     }
 
@@ -226,7 +228,7 @@ final class Replica implements AutoCloseable {
     /** The promises of a replica that has closed. The result is empty if it did not know them, or is released from them. */
     Optional<Promises> promises() {
         return gate.reached()
-                .filter(_ -> !abandoned && !forgetful && !quorumCaller.isSuperseded())
+                .filter(_ -> !abandoned && keptUpTo.isEmpty() && !quorumCaller.isSuperseded())
                 .map(bound ->
                         new Promises(quorumCaller, term(), raftLog.getFlushIndex(), bound.max(machine.applied())));
     }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -329,8 +330,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (before.filter(Replica::isAbandoned).isPresent()) {
             folder.abandon();
         }
-        if (before.filter(Replica::isForgetful).isPresent()) {
-            folder.dropUnconfirmed();
+        OptionalLong keptUpTo = before.map(Replica::keptUpTo).orElse(OptionalLong.empty());
+        if (keptUpTo.isPresent()) {
+            folder.dropUnconfirmedAfter(keptUpTo.getAsLong());
         }
         changeDue.make();
         Optional<Replica.Promises> promised =

@@ -1,0 +1,89 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.raft.ModelMemory.Purpose;
+import dev.weft.cluster.raft.ModelMemory.Round;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The elections of a {@link ModelGateway}, as in {@link Ballot}. */
+final class ModelCandidate {
+    private final ModelGateway self;
+
+    ModelCandidate(ModelGateway self) {
+        this.self = self;
+    }
+
+    void tick() {
+        ModelMemory memory = self.memory;
+        Optional<Round> current =
+                memory.round.filter(round -> round.purpose == Purpose.PRE_VOTE || round.purpose == Purpose.ELECTION);
+        if (current.isEmpty()) {
+            if (memory.clock >= memory.electionDue) {
+                canvass(Purpose.PRE_VOTE);
+            }
+            return;
+        }
+        Round round = current.get();
+        Quorum quorum = self.quorum(Plant.MAJORITY_ELECTS);
+        if (memory.clock - round.startedAt > ModelGateway.WINDOW) {
+            self.stepDown();
+            Map<Seat, Witnessed> heard = new HashMap<>(round.witnessed);
+            if (self.plants(Plant.FORKED_CANDIDATE_DROPS_WHAT_WAS_WITNESSED)) {
+                quorum.seats().forEach(seat -> heard.put(seat, Witnessed.NOTHING));
+            }
+            if (!self.plants(Plant.FORKED_CANDIDATE_KEEPS_ITS_LOG)) {
+                quorum.disownedAfter(memory.log, memory.commit, round.forkedGateways, heard)
+                        .ifPresent(self::stopAsForgetful);
+            }
+        } else if (round.purpose == Purpose.PRE_VOTE) {
+            if (self.world.voters.isMajority(round.supporting)) {
+                memory.term = memory.knownTerm() + 1;
+                memory.votedFor = Optional.of(self.address);
+                canvass(Purpose.ELECTION);
+            }
+        } else if (self.poll(round, quorum, memory.term, this::heard)) {
+            self.world.note(
+                    self,
+                    round.counted.size() < self.world.gateways.size() && !round.words.isEmpty()
+                            ? "elected with witnesses"
+                            : "elected");
+            self.leader.begin();
+        }
+    }
+
+    private void canvass(Purpose purpose) {
+        Round started = self.begin(purpose);
+        long term = self.memory.term;
+        LogPosition last = self.memory.log.last();
+        for (ModelGateway other : self.others()) {
+            self.ask(
+                    started,
+                    other,
+                    () -> Optional.of(other.vote(self.address, term, last, purpose == Purpose.ELECTION)),
+                    (round, vote) -> {
+                        ModelLog log = self.memory.log;
+                        self.heardOfTerm(vote.term());
+                        if (vote.granted()) {
+                            round.supporting.add(other.address);
+                            if (log.covers(vote.last()) || self.plants(Plant.VOTES_OF_FORKED_LOGS_COUNT)) {
+                                round.counted.add(other.address);
+                            } else if (purpose == Purpose.ELECTION && log.forksFrom(vote.last())) {
+                                round.forkedGateways.add(other.address);
+                            }
+                        }
+                    });
+        }
+    }
+
+    private void heard(Round round, ModelGateway.Answer answer) {
+        ModelLog log = self.memory.log;
+        round.witnessed.put(answer.seat(), answer.witnessed());
+        if (!log.covers(answer.witnessed().last())) {
+            self.world.note(self, "stopped by a witness");
+        }
+        round.words.put(answer.seat(), answer.witnessed().elects(self.memory.term, log) ? Word.AGREES : Word.OBJECTS);
+    }
+}

@@ -1,0 +1,281 @@
+package dev.weft.cluster.raft;
+
+import static java.util.Comparator.comparing;
+
+import dev.weft.cluster.raft.ModelLog.Entry;
+import dev.weft.cluster.raft.ModelMemory.Purpose;
+import dev.weft.cluster.raft.ModelMemory.Round;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.rpc.Address;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A gateway in the model: plain Raft in the place of Ratis, under the product's own rules. This class follows and votes, and
+ * has what {@link ModelCandidate}, {@link ModelLeader} and {@link ModelRejoiner} share.
+ */
+final class ModelGateway extends ModelNode {
+    static final int ELECTION_TIMEOUT = 20;
+    static final int WINDOW = 30;
+    static final int PATIENCE = 10;
+
+    final ModelWorld world;
+    ModelMemory memory = new ModelMemory();
+
+    private final ModelCandidate candidate = new ModelCandidate(this);
+    final ModelLeader leader = new ModelLeader(this);
+    private final ModelRejoiner rejoiner = new ModelRejoiner(this);
+
+    record Vote(boolean granted, long term, EntryId last) {}
+
+    /** @param next the index after the entries, if they were written, and otherwise where to go on */
+    record Receipt(boolean written, long term, long next, EntryId last) {}
+
+    ModelGateway(ModelWorld world, Address address) {
+        super(address);
+        this.world = world;
+    }
+
+    void tick() {
+        if (up) {
+            memory.clock++;
+        }
+        if (!runs()) {
+            return;
+        }
+        if (memory.leads) {
+            leader.tick();
+        } else if (!memory.caughtUp()) {
+            rejoiner.tick();
+        } else {
+            candidate.tick();
+        }
+    }
+
+    boolean plants(Plant plant) {
+        return world.plant == plant;
+    }
+
+    List<ModelGateway> others() {
+        return world.gateways.stream().filter(other -> !other.equals(this)).toList();
+    }
+
+    List<Panel> panels() {
+        List<Panel> panels = memory.log.panels(memory.commit);
+        if (plants(Plant.NEW_PANEL_COUNTS_ALONE)) {
+            return List.of(panels.getLast());
+        }
+        return plants(Plant.NEW_PANEL_COUNTS_ONCE_COMMITTED) ? List.of(panels.getFirst()) : panels;
+    }
+
+    /** @param byMajority the plant under which a majority of the gateways is enough for this purpose */
+    Quorum quorum(Plant byMajority) {
+        if (plants(Plant.ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS)) {
+            return new Quorum(
+                    world.voters,
+                    panels().stream()
+                            .map(panel -> new Panel(panel.term(), panel.seats(), Set.of()))
+                            .toList());
+        }
+        return new Quorum(world.voters, plants(byMajority) ? List.of(Panel.NONE) : panels());
+    }
+
+    static List<Seat> inOrder(Collection<Seat> seats) {
+        return seats.stream()
+                .sorted(comparing(Seat::id).thenComparing(Seat::token))
+                .toList();
+    }
+
+    Round begin(Purpose purpose) {
+        Round round = new Round(world.nextNumber(), purpose, memory.clock);
+        round.supporting.add(address);
+        round.counted.add(address);
+        memory.round = Optional.of(round);
+        return round;
+    }
+
+    /** Makes a call whose answer counts only while the round is under way, which it is again after a snapshot is resumed. */
+    <A> void ask(Round round, ModelNode other, Supplier<Optional<A>> handler, BiConsumer<Round, A> onAnswer) {
+        world.call(
+                this,
+                other,
+                handler,
+                answer -> memory.round
+                        .filter(current -> current.number == round.number && memory.clock - current.startedAt <= WINDOW)
+                        .ifPresent(current -> onAnswer.accept(current, answer)));
+    }
+
+    /** As {@link Poll}: asks the witnesses once there is a majority, and tells whether the quorum is met. */
+    boolean poll(Round round, Quorum quorum, long promise, BiConsumer<Round, Answer> onAnswer) {
+        if (quorum.isMet(round.counted, round.words)) {
+            return true;
+        }
+        if (round.witnessesAskedAt < 0 && world.voters.isMajority(round.supporting)) {
+            round.witnessesAskedAt = memory.clock;
+            for (Seat seat : inOrder(quorum.seats())) {
+                ModelWorker worker = world.worker(seat);
+                ask(round, worker, () -> worker.promise(seat, promise).map(said -> new Answer(seat, said)), onAnswer);
+            }
+        } else if (round.witnessesAskedAt >= 0 && memory.clock - round.witnessesAskedAt > PATIENCE) {
+            quorum.seats().forEach(seat -> round.words.putIfAbsent(seat, Word.SILENT));
+        }
+        return false;
+    }
+
+    record Answer(Seat seat, Witnessed witnessed) {}
+
+    void heardOfTerm(long term) {
+        if (term > memory.term) {
+            memory.term = term;
+            memory.votedFor = Optional.empty();
+            stepDown();
+        }
+    }
+
+    void stepDown() {
+        memory.leads = false;
+        if (memory.caughtUp()) {
+            memory.round = Optional.empty();
+        }
+        putOffElection();
+    }
+
+    void putOffElection() {
+        memory.electionDue = memory.clock + ELECTION_TIMEOUT + world.random.nextInt(ELECTION_TIMEOUT);
+    }
+
+    void stopAsForgetful(long keptIndex) {
+        world.note(this, "dropped its unconfirmed entries");
+        memory.log.from(keptIndex + 1).clear();
+        memory = memory.boot();
+    }
+
+    void commitUpTo(long index) {
+        if (index > memory.commit) {
+            world.committed(this, memory.log.entries().subList(0, (int) index + 1), memory.commit + 1);
+            memory.commit = index;
+        }
+    }
+
+    Vote vote(Address standing, long term, LogPosition last, boolean binding) {
+        memory.caughtUp();
+        boolean hasLeader = memory.leads || memory.clock - memory.leaderHeardAt < ELECTION_TIMEOUT;
+        if (!memory.gate.mayVote(binding ? term : Long.MAX_VALUE, last, memory.log.last()) || (!binding && hasLeader)) {
+            return new Vote(false, memory.knownTerm(), memory.log.lastEntry());
+        }
+        boolean granted = last.reaches(memory.log.last());
+        if (binding) {
+            heardOfTerm(term);
+            granted &= term == memory.term && memory.votedFor.orElse(standing).equals(standing);
+            if (granted) {
+                memory.votedFor = Optional.of(standing);
+                putOffElection();
+            }
+        }
+        return new Vote(granted, memory.knownTerm(), memory.log.lastEntry());
+    }
+
+    /** As {@link Follower}. */
+    Optional<Receipt> append(long term, EntryId previous, List<Entry> entries, long leaderCommit) {
+        ModelLog log = memory.log;
+        if (memory.gate.isShut()) {
+            return Optional.empty();
+        }
+        if (term < memory.knownTerm()) {
+            return Optional.of(new Receipt(false, memory.knownTerm(), 0, log.lastEntry()));
+        }
+        heardOfTerm(term);
+        stepDown();
+        memory.leaderHeardAt = memory.clock;
+        Optional<EntryId> twin = Stream.concat(
+                        Stream.of(previous), entries.stream().map(Entry::id))
+                .filter(log::hasTwinOf)
+                .findFirst();
+        if (twin.isPresent()) {
+            if (twin.get().term() == term || twin.get().index() <= memory.commit) {
+                return Optional.of(new Receipt(false, term, twin.get().index(), log.lastEntry()));
+            }
+            world.note(this, "cut a twin");
+            log.from(twin.get().index()).clear();
+        }
+        if (!log.holds(previous)) {
+            long next = Math.min(previous.index(), log.entries().size());
+            return Optional.of(new Receipt(false, term, Math.min(next, memory.commit + 1), log.lastEntry()));
+        }
+        for (Entry entry : entries) {
+            if (!log.holds(entry.id())) {
+                if (entry.id().index() <= memory.commit) {
+                    return Optional.empty();
+                }
+                log.from(entry.id().index()).clear();
+                log.entries().add(entry);
+            }
+        }
+        long end = previous.index() + entries.size();
+        commitUpTo(Math.min(leaderCommit, end));
+        vouchIfAbreast(term);
+        return Optional.of(new Receipt(true, term, end + 1, log.lastEntry()));
+    }
+
+    /** The product does this after a read, for which a gateway must have applied a commit of its leader's term. */
+    void vouchIfAbreast(long term) {
+        if (memory.gate.isUnvouched()
+                && memory.caughtUp()
+                && memory.log
+                        .entryAt(memory.commit)
+                        .filter(id -> id.term() == term)
+                        .isPresent()) {
+            memory.changeGate(VoterGate::vouchedFor);
+        }
+    }
+
+    Loyalty loyalty() {
+        return new Loyalty(
+                memory.knownTerm(), memory.log.lastEntry(), memory.log.last().index(), memory.caughtUp(), false);
+    }
+
+    ReplicaStatus status() {
+        LogPosition last = memory.log.last();
+        List<Panel> panels = panels();
+        if (plants(Plant.REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE)) {
+            panels = panels.stream()
+                    .map(panel -> panel.seats().isEmpty()
+                            ? panel
+                            : new Panel(panel.term(), panel.seats(), world.voters.all()))
+                    .toList();
+        }
+        return new ReplicaStatus(
+                address,
+                "",
+                world.voters.all(),
+                memory.knownTerm(),
+                last,
+                memory.log.entryAt(memory.commit).orElse(EntryId.NONE).position(),
+                LogPosition.NONE,
+                last,
+                false,
+                false,
+                false,
+                memory.caughtUp(),
+                memory.gate.isUnvouched(),
+                leader.isReady(),
+                panels);
+    }
+
+    String describe() {
+        return "%s%s t%d %d/%d c%d"
+                .formatted(
+                        memory.leads ? "*" : "",
+                        up ? this : "-",
+                        memory.term,
+                        memory.log.last().term(),
+                        memory.log.last().index(),
+                        memory.commit);
+    }
+}

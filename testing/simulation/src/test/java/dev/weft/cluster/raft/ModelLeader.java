@@ -1,0 +1,241 @@
+package dev.weft.cluster.raft;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.ModelGateway.Receipt;
+import dev.weft.cluster.raft.ModelLog.Entry;
+import dev.weft.cluster.raft.ModelMemory.Call;
+import dev.weft.cluster.raft.ModelMemory.Purpose;
+import dev.weft.cluster.raft.ModelMemory.Round;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.rpc.Address;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What a {@link ModelGateway} does while it leads, as in {@link CommitGate}, {@link ReadIndex} and {@link PanelKeeper}. */
+final class ModelLeader {
+    private static final int HEARTBEAT = 5;
+    private static final int ENTRIES_AT_ONCE = 12;
+
+    private final ModelGateway self;
+
+    ModelLeader(ModelGateway self) {
+        this.self = self;
+    }
+
+    void begin() {
+        ModelMemory memory = self.memory;
+        memory.leads = true;
+        memory.round = Optional.empty();
+        memory.calls.clear();
+        memory.heard.clear();
+        memory.silent.clear();
+        for (ModelGateway gateway : self.world.gateways) {
+            memory.next.put(gateway.address, (long) memory.log.entries().size());
+            memory.synced.put(gateway.address, -1L);
+            memory.answeredAt.put(gateway.address, memory.clock);
+        }
+        write(Optional.empty());
+    }
+
+    boolean isReady() {
+        ModelMemory memory = self.memory;
+        return memory.leads
+                && memory.log.entryAt(memory.commit).orElse(EntryId.NONE).term() == memory.term;
+    }
+
+    void tick() {
+        ModelMemory memory = self.memory;
+        ModelWorld world = self.world;
+        if (world.leadersGiveUp && !world.voters.isMajority(answeredWithin(2 * ModelGateway.ELECTION_TIMEOUT))) {
+            self.stepDown();
+            return;
+        }
+        if (isReady() && world.random.nextDouble() < world.writeRate) {
+            write(Optional.empty());
+        }
+        if (isReady() && world.random.nextDouble() < world.keeperRate) {
+            keepPanel();
+        }
+        self.others().forEach(this::replicate);
+        confirm();
+        if (isReady()) {
+            read();
+        }
+    }
+
+    private Set<Address> answeredWithin(int ticks) {
+        return self.world.voters.all().stream()
+                .filter(one -> one.equals(self.address) || self.memory.clock - self.memory.answeredAt.get(one) <= ticks)
+                .collect(toSet());
+    }
+
+    private void write(Optional<Panel> panel) {
+        ModelMemory memory = self.memory;
+        long change = self.world.nextNumber();
+        LogPosition position = new LogPosition(memory.term, memory.log.entries().size());
+        long nonce = self.plants(Plant.ENTRIES_HAVE_NO_NONCE) ? EntryId.UNKNOWN : change;
+        memory.log.entries().add(new Entry(new EntryId(position, nonce), change, panel));
+        memory.synced.put(self.address, position.index());
+    }
+
+    private void keepPanel() {
+        List<Panel> panels = self.memory.log.panels(self.memory.commit);
+        Set<Address> present = answeredWithin(ModelGateway.ELECTION_TIMEOUT);
+        if (panels.size() > 1
+                || !self.world.voters.isMajority(present)
+                || self.others().isEmpty()) {
+            return;
+        }
+        List<ModelWorker> well = self.world.workers.stream()
+                .filter(worker -> worker.runs() && worker.side == self.side)
+                .toList();
+        List<Member> chosen = Panel.choose(
+                well.stream().map(ModelWorker::member).toList(),
+                member -> panels.getFirst().seats().stream()
+                        .anyMatch(seat -> seat.id().equals(member.id())));
+        Set<Seat> seats = well.stream()
+                .filter(worker -> chosen.contains(worker.member()))
+                .map(ModelWorker::seat)
+                .collect(toSet());
+        Panel wanted = Panel.of(self.memory.term, seats, self.world.voters, present);
+        if (!wanted.isSameAs(panels.getFirst())) {
+            self.world.note(
+                    self,
+                    "named a panel of %d%s"
+                            .formatted(seats.size(), wanted.core().isEmpty() ? "" : " and a core"));
+            write(Optional.of(wanted));
+        }
+    }
+
+    /** Makes a call unless one to that node is under way, and gives up one that has taken too long. */
+    private <A> void call(ModelNode other, Supplier<Optional<A>> handler, Consumer<A> onAnswer, Runnable onSilence) {
+        Call earlier = self.memory.calls.get(other.address);
+        if (earlier != null && self.memory.clock - earlier.sentAt() <= ModelGateway.PATIENCE) {
+            return;
+        }
+        if (earlier != null) {
+            onSilence.run();
+        }
+        Call call = new Call(self.world.nextNumber(), self.memory.clock);
+        self.memory.calls.put(other.address, call);
+        self.world.call(self, other, handler, answer -> {
+            if (self.memory.leads && self.memory.calls.remove(other.address, call)) {
+                onAnswer.accept(answer);
+            }
+        });
+    }
+
+    private void replicate(ModelGateway follower) {
+        ModelMemory memory = self.memory;
+        long next =
+                Math.min(memory.next.get(follower.address), memory.log.entries().size());
+        List<Entry> entries =
+                memory.log.from(next).stream().limit(ENTRIES_AT_ONCE).toList();
+        if (entries.isEmpty() && memory.clock - memory.answeredAt.get(follower.address) < HEARTBEAT) {
+            return;
+        }
+        EntryId previous = memory.log.entryAt(next - 1).orElse(EntryId.NONE);
+        long term = memory.term;
+        long commit = memory.commit;
+        call(
+                follower,
+                () -> follower.append(term, previous, entries, commit),
+                receipt -> received(follower, receipt),
+                () -> {});
+    }
+
+    private void received(ModelGateway follower, Receipt receipt) {
+        if (goesOnAfter(receipt.term(), receipt.last())) {
+            ModelMemory memory = self.memory;
+            memory.answeredAt.put(follower.address, memory.clock);
+            memory.next.put(follower.address, receipt.next());
+            memory.synced.put(follower.address, receipt.written() ? receipt.next() - 1 : -1);
+        }
+    }
+
+    /** As {@link Replica#heardAsLeader}. Tells whether this gateway still leads. */
+    private boolean goesOnAfter(long term, EntryId last) {
+        if (self.memory.log.hasForgotten(self.memory.term, last) && !self.plants(Plant.ENTRIES_HAVE_NO_NONCE)) {
+            self.stopAsForgetful(self.memory.commit);
+        }
+        self.heardOfTerm(term);
+        return self.memory.leads;
+    }
+
+    private void confirm() {
+        ModelMemory memory = self.memory;
+        Quorum quorum = self.quorum(Plant.MAJORITY_COMMITS);
+        if (memory.commit < memory.log.last().index()) {
+            long index = quorum.confirmable(memory.term, memory.log, memory.synced, memory.heard, memory.silent);
+            if (memory.log.entryAt(index).orElse(EntryId.NONE).term() == memory.term) {
+                self.commitUpTo(index);
+                self.vouchIfAbreast(memory.term);
+            }
+        }
+        long reached = quorum.reachedByMajority(memory.synced);
+        EntryId entry = memory.log.entryAt(reached).orElse(EntryId.NONE);
+        if (entry.term() != memory.term || memory.synced.values().stream().allMatch(index -> index >= reached)) {
+            return;
+        }
+        for (Seat seat : ModelGateway.inOrder(quorum.seats())) {
+            Witnessed known = memory.heard.getOrDefault(seat, Witnessed.NOTHING);
+            if (known.vouchesUpTo(memory.term, memory.log) < reached) {
+                ModelWorker worker = self.world.worker(seat);
+                call(
+                        worker,
+                        () -> worker.record(seat, known.last(), entry),
+                        witnessed -> {
+                            if (goesOnAfter(witnessed.term(), witnessed.last())) {
+                                self.memory.heard.put(seat, witnessed);
+                                self.memory.silent.remove(seat);
+                            }
+                        },
+                        () -> memory.silent.add(seat));
+            }
+        }
+    }
+
+    private void read() {
+        ModelMemory memory = self.memory;
+        Optional<Round> current =
+                memory.round.filter(round -> memory.clock - round.startedAt <= ModelGateway.PATIENCE * 3 / 2);
+        if (current.isEmpty()) {
+            beginRead();
+        } else if (self.poll(current.get(), self.quorum(Plant.MAJORITY_READS), 0, this::heard)
+                && (memory.commit >= current.get().readIndex || self.plants(Plant.READS_AT_THE_LEADERS_COMMIT))) {
+            self.world.read(self, memory.commit, current.get().confirmedAtStart);
+            memory.round = Optional.empty();
+        }
+    }
+
+    private void beginRead() {
+        Round started = self.begin(Purpose.READ);
+        started.readIndex = self.memory.commit;
+        started.confirmedAtStart = self.world.confirmed.size() - 1L;
+        for (ModelGateway other : self.others()) {
+            self.ask(started, other, () -> Optional.of(other.loyalty()), (round, loyalty) -> {
+                long term = self.memory.term;
+                if (goesOnAfter(term, loyalty.last()) && loyalty.upholds(term, self.memory.log)) {
+                    round.readIndex = Math.max(round.readIndex, loyalty.mayHaveConfirmed(term));
+                    round.supporting.add(other.address);
+                    round.counted.add(other.address);
+                }
+            });
+        }
+    }
+
+    private void heard(Round round, ModelGateway.Answer answer) {
+        Witnessed witnessed = answer.witnessed();
+        if (goesOnAfter(witnessed.term(), witnessed.last())) {
+            ModelMemory memory = self.memory;
+            round.readIndex = Math.max(round.readIndex, witnessed.vouchesUpTo(memory.term, memory.log));
+            round.words.put(answer.seat(), witnessed.upholds(memory.term, memory.log) ? Word.AGREES : Word.OBJECTS);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.raft.ModelMemory.Purpose;
+import dev.weft.cluster.raft.ModelMemory.Round;
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.RejoinRule.Bound;
+import java.util.List;
+import java.util.Optional;
+
+/** The questions of a {@link ModelGateway} that has restarted, as in {@link Rejoiner}. */
+final class ModelRejoiner {
+    private static final int EARLIER_ELECTIONS_OVER = ModelGateway.WINDOW + 10;
+
+    private final ModelGateway self;
+
+    ModelRejoiner(ModelGateway self) {
+        this.self = self;
+    }
+
+    void tick() {
+        ModelMemory memory = self.memory;
+        if (memory.round.isEmpty()) {
+            Round started = self.begin(Purpose.ASK_GATEWAYS);
+            started.statuses.add(self.status());
+            for (ModelGateway other : self.others()) {
+                self.ask(
+                        started,
+                        other,
+                        () -> Optional.of(other.status()),
+                        (round, status) -> round.statuses.add(status));
+            }
+            return;
+        }
+        Round round = memory.round.get();
+        if (memory.clock - round.startedAt < ModelGateway.PATIENCE / 2) {
+            return;
+        }
+        memory.round = Optional.empty();
+        ReplicaStatus own = round.statuses.getFirst();
+        List<ReplicaStatus> answers = round.statuses.subList(1, round.statuses.size());
+        if (round.purpose == Purpose.ASK_WITNESSES) {
+            heardWitnesses(round, own, answers);
+            return;
+        }
+        boolean everyoneAnswered = answers.size() == self.others().size();
+        if (round.startedAt < EARLIER_ELECTIONS_OVER && !everyoneAnswered) {
+            return;
+        }
+        if (RejoinRule.decide(own, answers, false) instanceof Bound bound) {
+            learn(bound, "rejoined");
+        } else if (!everyoneAnswered && !RejoinRule.panelsToHear(own, answers).isEmpty()) {
+            askWitnesses(round.statuses, 0);
+        }
+    }
+
+    private void askWitnesses(List<ReplicaStatus> statuses, long term) {
+        Round started = self.begin(Purpose.ASK_WITNESSES);
+        started.statuses.addAll(statuses);
+        started.promisedTerm = term;
+        List<Panel> panels = RejoinRule.panelsToHear(statuses.getFirst(), statuses.subList(1, statuses.size()));
+        for (Seat seat : ModelGateway.inOrder(new Quorum(self.world.voters, panels).seats())) {
+            ModelWorker worker = self.world.worker(seat);
+            if (self.plants(Plant.REJOINS_WITHOUT_HEARING_WITNESSES)) {
+                started.witnessed.put(seat, Witnessed.NOTHING);
+            } else {
+                self.ask(
+                        started,
+                        worker,
+                        () -> worker.promise(seat, term),
+                        (round, said) -> round.witnessed.put(seat, said));
+            }
+        }
+    }
+
+    private void heardWitnesses(Round round, ReplicaStatus own, List<ReplicaStatus> answers) {
+        if (RejoinRule.decideByWitnesses(own, answers, round.witnessed) instanceof Bound bound) {
+            if (round.promisedTerm > 0) {
+                self.memory.witnessesHavePromised = true;
+                learn(new Bound(round.promisedTerm, bound.last(), true), "rejoined by witnesses");
+            } else if (self.memory.witnessesHavePromised || self.plants(Plant.REJOINS_WITHOUT_THEIR_PROMISE)) {
+                learn(bound, "rejoined by witnesses");
+            } else {
+                askWitnesses(round.statuses, bound.term());
+            }
+        }
+    }
+
+    private void learn(Bound bound, String how) {
+        if (self.memory.gate.isShut()) {
+            self.world.note(self, how);
+            self.putOffElection();
+        }
+        self.memory.changeGate(gate -> gate.learn(bound));
+    }
+}
