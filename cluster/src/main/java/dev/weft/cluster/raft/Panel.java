@@ -41,7 +41,8 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
 
     /**
      * Chooses an odd number of the workers, in as many racks as there are, and on machines of their own if there are such.
-     * Otherwise those who have a seat keep it.
+     * An odd seat goes to a rack with most of the gateways, whose loss stops the catalog anyway. Otherwise those who have a
+     * seat keep it.
      */
     static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
         List<Member> gateways = members.stream().filter(Member::gateway).toList();
@@ -53,6 +54,7 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
             Member next = left.stream()
                     .min(comparingLong((Member one) -> sharingMachine(one, gateways) + sharingMachine(one, chosen))
                             .thenComparingLong(one -> sharingRack(one, chosen))
+                            .thenComparing(one -> sharingRack(one, gateways) <= gateways.size() / 2)
                             .thenComparing(one -> !isSeated.test(one))
                             .thenComparing(Member::id))
                     .orElseThrow();

@@ -340,7 +340,7 @@ final class Replica implements AutoCloseable {
     }
 
     Loyalty loyalty() {
-        return new Loyalty(term(), log.lastEntry(), log.flushIndex(), isCaughtUp(), gate.isUnvouched());
+        return new Loyalty(term(), log.lastEntry(), follower.settledIndex(), isCaughtUp(), gate.isUnvouched());
     }
 
     boolean isPartWayThroughCatchUp() {

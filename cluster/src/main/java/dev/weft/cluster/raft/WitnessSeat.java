@@ -59,19 +59,19 @@ public final class WitnessSeat {
         rpc.handle(RECORD, this::record);
     }
 
-    private synchronized long enrol() throws IOException {
+    synchronized long enrol() throws IOException {
         Memory memory = load().orElseGet(() -> new Memory(RANDOM.nextLong(), Witnessed.NOTHING));
         save(memory);
         return memory.token;
     }
 
-    private synchronized Witnessed promise(Promise promise) throws IOException {
+    synchronized Witnessed promise(Promise promise) throws IOException {
         Witnessed before = recall(promise.token);
         change(promise.token, before, before.promise(promise.term));
         return before;
     }
 
-    private synchronized Witnessed record(Showing showing) throws IOException {
+    synchronized Witnessed record(Showing showing) throws IOException {
         Witnessed before = recall(showing.token);
         Witnessed after = before.record(showing.replaced, showing.entry);
         change(showing.token, before, after);

@@ -210,6 +210,58 @@ final class ReplicaTest {
     }
 
     @Test
+    void anEntryIsReplacedByItsTwinOnlyForALaterLeader() throws Exception {
+        append(entries(1, LogPosition.NONE, 3));
+        EntryId ours = replica.log().lastEntry();
+        AppendEntriesRequestProto.Builder twins = entries(1, new LogPosition(1, 1), 2).toBuilder();
+        twins.getEntriesBuilder(0).getMetadataEntryBuilder().setCommitIndex(1);
+
+        assertThat(append(twins.build()).getResult()).isEqualTo(AppendResult.INCONSISTENCY);
+        assertThat(replica.log().lastEntry()).isEqualTo(ours);
+
+        twins.setLeaderTerm(2).setServerRequest(header(2));
+        assertThat(append(twins.build()).getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(replica.log().entryAt(2)).contains(LogEntries.idOf(twins.getEntries(0)));
+    }
+
+    @Test
+    void nothingIsAppendedToTheTwinOfTheEntryThatALeaderNames() throws Exception {
+        append(entries(1, LogPosition.NONE, 3));
+        FromLeader twin = new FromLeader(-1, replica.log().lastEntry().nonce() + 1);
+        AppendEntriesReplyProto reply = replica.follower().append(entries(2, new LogPosition(1, 2), 1), twin);
+        assertThat(reply.getResult()).isEqualTo(AppendResult.INCONSISTENCY);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 1));
+    }
+
+    @Test
+    void entriesThatFollowTheTwinOfAnImagesLastAreNotKept() throws Exception {
+        append(entries(1, LogPosition.NONE, 10));
+        LogPosition end = new LogPosition(1, 5);
+        InstallSnapshotRequestProto request = image(end).toBuilder()
+                .setLeaderTerm(2)
+                .setServerRequest(header(2))
+                .build();
+        FromLeader twin =
+                new FromLeader(5, replica.log().entryAt(5).orElseThrow().nonce() + 1);
+        assertThat(replica.imageReceiver().install(request, twin).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(folder.survey().last()).isEqualTo(end);
+    }
+
+    @Test
+    void entriesAreDroppedOnlyBeyondBothTheIndexAndTheMark() throws Exception {
+        append(entries(1, LogPosition.NONE, 6).toBuilder().setLeaderCommit(2).build());
+        await("the entries to be applied", () -> replica.applied().index() == 2);
+        append(entries(2, new LogPosition(1, 5), 3));
+        replica.close();
+
+        folder.dropUnconfirmedAfter(4);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 4));
+        folder.dropUnconfirmedAfter(0);
+        assertThat(folder.survey().last()).isEqualTo(new LogPosition(1, 2));
+        assertThat(folder.survey().casualties()).isEmpty();
+    }
+
+    @Test
     void entriesThatFollowAnImageAreKept() throws Exception {
         append(entries(1, LogPosition.NONE, 10));
         assertThat(install(image(new LogPosition(1, 5))).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);

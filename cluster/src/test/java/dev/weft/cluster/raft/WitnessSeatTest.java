@@ -1,0 +1,72 @@
+package dev.weft.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.raft.WitnessSeat.Promise;
+import dev.weft.cluster.raft.WitnessSeat.Showing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class WitnessSeatTest {
+    private static final EntryId SHOWN = new EntryId(new LogPosition(2, 10), 77);
+
+    private Path file;
+    private WitnessSeat seat;
+    private long token;
+
+    @BeforeEach
+    void witness(@TempDir Path directory) throws IOException {
+        file = directory.resolve("witnessed");
+        seat = new WitnessSeat(file, () -> "node");
+        token = seat.enrol();
+        seat.record(new Showing(token, EntryId.NONE, SHOWN));
+    }
+
+    @Test
+    void whatWasWitnessedAndPromisedOutlastsARestart() throws IOException {
+        seat.promise(new Promise(token, 5));
+        WitnessSeat restarted = new WitnessSeat(file, () -> "node");
+        assertThat(restarted.enrol()).isEqualTo(token);
+        assertThat(restarted.record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78))))
+                .isEqualTo(new Witnessed(5, SHOWN));
+    }
+
+    @Test
+    void aLeaderMustNameTheEntryThatItReplaces() throws IOException {
+        EntryId next = new EntryId(new LogPosition(2, 11), 78);
+        assertThat(seat.record(new Showing(token, EntryId.NONE, next)).last()).isEqualTo(SHOWN);
+        assertThat(seat.record(new Showing(token, SHOWN, next)).last()).isEqualTo(next);
+    }
+
+    @Test
+    void aFileWithAnyByteChangedOrOfAnotherNodeLosesItsSeat() throws IOException {
+        byte[] sound = Files.readAllBytes(file);
+        assertThatTheSeatIsLost(new WitnessSeat(file, () -> "another node"));
+        for (int offset = 0; offset < sound.length; offset++) {
+            byte[] damaged = sound.clone();
+            damaged[offset] ^= 1;
+            Files.write(file, damaged);
+            assertThatTheSeatIsLost(new WitnessSeat(file, () -> "node"));
+        }
+    }
+
+    private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
+        assertThat(restarted.enrol()).isNotEqualTo(token);
+        assertThatThrownBy(() -> restarted.promise(new Promise(token, 5))).hasMessageContaining("has lost");
+    }
+
+    @Test
+    void whatCouldNotBeWrittenIsNotClaimed() throws IOException {
+        Files.delete(file);
+        Files.createDirectory(file);
+        Showing next = new Showing(token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> seat.record(next)).isInstanceOf(IOException.class);
+        }
+    }
+}
