@@ -139,7 +139,9 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             Supplier<TrainingRecipe> recipe = () ->
                     Versions.recipeOf(StatementScope.of(transaction).snapshot(), subject.model(), subject.version());
             return analyze(
-                    subject, names -> ScoringInput.of(argument, subject.model(), names, recipe, engine, session));
+                    subject,
+                    names -> ScoringInput.of(
+                            argument, subject.model(), scorers.of(subject).encoding(), names, recipe, engine, session));
         });
     }
 
@@ -161,6 +163,6 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
         var version =
                 VersionSelector.of(Arguments.value(arguments, VERSION, Long.class), Arguments.text(arguments, TAG));
-        return new Subject(model, Versions.get(snapshot, model, version));
+        return new Subject(model, Versions.toUse(snapshot, model, version, "tag => 'published'", "version => %d"));
     }
 }
