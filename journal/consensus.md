@@ -40,7 +40,7 @@ majority after we have asked the others. So votes count only within 1.5 s of an 
 not heard from everyone waits 2 s before it asks. This is the one place where safety leans on time, and only on the
 rate of monotonic clocks.
 
-The price: with one of three gateways dead, a restart of a second stalls until an operator acts. We prefer that to a
+The price: with one of three gateways dead, a restart of a second stalls until an operator acts, unless there are [workers to witness](witnesses.md), which came later. We prefer that to a
 silent loss. With the rule switched off, all three forgetting scenarios in `GatewayFailureTest` fail.
 
 ## A voter that is there twice

@@ -12,7 +12,7 @@
 **Cause.** The supervisor let Ratis try the folder, and took every exception for damage.
 
 **Fix.** `CatalogFolder` reads the folder itself before Ratis does. Only bytes that were read and fail their checksum, or a gap, are damage. Even then the longest sound history stays in place, and only the damaged files go to `damaged-*`. Any other error is logged, is given to clients as the reason, and is tried again every three seconds.
-`weft recover` takes back a whole catalog that an older release set aside, if it is the longer one, and counts that gateway as one that has lost its disk.
+For one release, `weft recover` also took back a whole catalog that ad0d0f4c had set aside. Only a cluster that has been dead since then could still need that, so it is now a step by hand.
 As cousins, each write, sync, rename and deletion of the mending fails in turn, and each file is flipped, emptied and removed in turn, on one gateway and on three. Ratis's own writes are not failed in turn; three tests fail one kind each.
 Without the fix the first test fails at its call of `weft recover`, before it looks for folders that were set aside. `CatalogFolderTest` tests new code, so it was never run without it.
 

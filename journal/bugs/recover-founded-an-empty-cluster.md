@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** B9, which holds now
-- **Test:** `CatalogRecoveryTest.aRecoveryWithoutTheOnlySurvivorIsRefused`, `CatalogRecoveryTest.aRecoveryTakesBackCatalogsThatWereSetAside`, `ReplicaTest.aGatewayOfAnotherClusterIsNotFollowed`
+- **Test:** `CatalogRecoveryTest.aRecoveryWithoutTheOnlySurvivorIsRefused`, `ReplicaTest.aGatewayOfAnotherClusterIsNotFollowed`
 
 **How it showed.** Two empty gateways named a new cluster, and the survivor followed them while it answered from its own catalog. The command exited with 0.
 

@@ -2,6 +2,7 @@ package dev.weft.cluster.catalog;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.rpc.RemoteFailure;
 import java.time.Duration;
 
 /**
@@ -29,7 +30,7 @@ public final class CatalogRetries {
                     if (deadline.passed()) {
                         throw new CatalogUnavailable(
                                 "The catalog is unavailable, because no majority of the gateways answers; try again"
-                                        + (e instanceof GatewayNotAnswering ? ". " + e.getMessage() : ""),
+                                        + reasonIn(e),
                                 e);
                     }
                 }
@@ -38,5 +39,12 @@ public final class CatalogRetries {
             Thread.currentThread().interrupt();
             throw new CatalogUnavailable("Interrupted while waiting for the catalog", e);
         }
+    }
+
+    private static String reasonIn(ClusterException e) {
+        if (e instanceof RemoteFailure remote && remote.is(GatewayNotAnswering.class)) {
+            return ". Another node says: " + e.getMessage();
+        }
+        return e instanceof GatewayNotAnswering ? ". " + e.getMessage() : "";
     }
 }

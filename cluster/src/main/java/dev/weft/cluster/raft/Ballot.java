@@ -18,6 +18,9 @@ final class Ballot {
     /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
     static final Duration WINDOW = Duration.ofMillis(1500);
 
+    /** Later than a witness counts as silent, and sooner than Ratis gives up an election and interrupts its threads. */
+    private static final Duration STUCK_AFTER = PanelCaller.PATIENCE.plusMillis(100);
+
     private final Replica replica;
     private final ReplicaLog log;
     private final long term;
@@ -25,7 +28,7 @@ final class Ballot {
     private final BooleanSupplier answersCount;
     private final Quorum quorum;
     private final Poll poll;
-    private final Set<Address> forkedGateways = ConcurrentHashMap.newKeySet();
+    private final Map<Address, EntryId> votes = new ConcurrentHashMap<>();
     private final Map<Seat, Witnessed> heard = new ConcurrentHashMap<>();
 
     Ballot(Replica replica, long term) {
@@ -53,6 +56,7 @@ final class Ballot {
     private boolean isElectedBy(Seat seat) {
         Witnessed before = replica.witnesses().promise(seat, term);
         heard.put(seat, before);
+        votes.forEach((voter, last) -> poll.supportedBy(voter, counts(last)));
         return before.elects(term, log);
     }
 
@@ -63,23 +67,26 @@ final class Ballot {
      * @throws IOException if it may not
      */
     void count(Address voter, EntryId last) throws IOException {
-        boolean counts = log.covers(last);
-        if (log.forksFrom(last)) {
-            forkedGateways.add(voter);
-        }
-        poll.supportedBy(voter, counts);
+        votes.put(voter, last);
+        poll.supportedBy(voter, counts(last));
         try {
-            if (!poll.await(end)) {
-                lose();
-                throw new IOException("The votes make no quorum");
+            if (!poll.await(Deadline.after(end.remainingUpTo(STUCK_AFTER)))) {
+                findOutWhy();
+                if (!poll.await(end)) {
+                    throw new IOException("The votes make no quorum");
+                }
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
-        if (!counts || end.passed() || !answersCount.getAsBoolean()) {
+        if (!counts(last) || end.passed() || !answersCount.getAsBoolean()) {
             throw new IOException("The vote came too late, or is for another history");
         }
+    }
+
+    private boolean counts(EntryId voterLast) {
+        return quorum.counts(log, voterLast, Map.copyOf(heard));
     }
 
     /** The voter has answered, or never will. */
@@ -87,14 +94,16 @@ final class Ballot {
         poll.endedWith(voter);
     }
 
-    private void lose() {
-        if (log.lastEntry().term() >= term) {
-            // Another has won meanwhile, and has changed the log that was compared.
-            return;
-        }
+    private void findOutWhy() {
+        Set<Address> forkedGateways =
+                Maps.filterValues(Map.copyOf(votes), log::forksFrom).keySet();
         OptionalLong kept = quorum.disownedAfter(log, log.lastKnownCommit(term), forkedGateways, Map.copyOf(heard));
         Set<Seat> knowingMore = Maps.filterValues(Map.copyOf(heard), witnessed -> !log.covers(witnessed.last()))
                 .keySet();
+        if (replica.term() != term || replica.leader().isPresent()) {
+            // Another may have won, and changed the log that was compared.
+            return;
+        }
         if (kept.isPresent()) {
             replica.stopAsForgetful(kept.getAsLong());
         } else if (!knowingMore.isEmpty()) {

@@ -21,8 +21,9 @@ final class HoldUp {
     private Deadline lapses = Deadline.after(Duration.ZERO);
 
     void bySilenceOf(Collection<Seat> witnesses) {
-        note("a gateway is absent, and so are the workers at %s, which witness the commits meanwhile. Bring back either"
-                .formatted(names(witnesses.stream().map(Seat::address))));
+        note(
+                "a gateway is absent, and so are the workers at %s, which witness the commits meanwhile. Bring back those workers or the gateway"
+                        .formatted(names(witnesses.stream().map(Seat::address))));
     }
 
     void byKnowledgeOf(Collection<Seat> witnesses) {
@@ -45,9 +46,9 @@ final class HoldUp {
         if (reason().isEmpty()) {
             waitLogger = new WaitLogger();
         }
-        reason = Optional.of(why);
+        reason = Optional.of(why + ", or give up what only that gateway has with 'weft recover'");
         lapses = Deadline.after(LASTS);
-        waitLogger.waiting("The catalog waits, because %s. If that cannot be done, see 'weft recover'".formatted(why));
+        waitLogger.waiting("The catalog waits, because " + reason.get());
     }
 
     /** A quorum was met after all. */

@@ -83,22 +83,22 @@ final class Leadership {
     }
 
     /** On the leader, returns what the worker is to remember from now on, which includes all that it had seen. */
-    Timeline.Sighting hear(Witness.Testimony testimony) throws InterruptedException {
+    Witness.Shown hear(Witness.Testimony testimony) throws InterruptedException {
         requireLeader();
+        Replica replica = supervisor.replica();
         Reign current = reign();
         Snapshot snapshot = latest.get();
         if (!snapshot.get(RaftCatalog.CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
             throw new ClusterException("That node is no witness for this cluster");
         }
-        if (testimony.contradicts(snapshot)) {
+        if (testimony.contradicts(snapshot, replica.log())) {
             // The worker may be ahead of a leader that was replaced, or is slow to apply. Only a fresh read is proof.
-            Replica replica = supervisor.replica();
             Lead lead = readIndex.confirm(replica);
             Deadline deadline = Deadline.after(TIMEOUT);
             replica.awaitApplied(lead.readIndex(), deadline);
             current = reignOf(replica, lead);
             snapshot = latest.get();
-            if (testimony.contradicts(snapshot)) {
+            if (testimony.contradicts(snapshot, replica.log())) {
                 Timeline.Doubt doubt = new Timeline.Doubt(testimony.node(), testimony.newestRevision());
                 log.error("The gateways stop answering, because %s", doubt.reason());
                 current.object(doubt, snapshot, deadline);
@@ -106,6 +106,8 @@ final class Leadership {
             }
         }
         current.heard(testimony.node());
-        return Timeline.Sighting.of(snapshot);
+        return new Witness.Shown(
+                Timeline.Sighting.of(snapshot),
+                replica.log().entryAt(replica.applied().index()).orElse(EntryId.NONE));
     }
 }

@@ -49,6 +49,18 @@ record Quorum(Voters voters, List<Panel> panels) {
     }
 
     /**
+     * Whether a vote counts, given where the voter's log ends. A voter on another branch counts only if most witnesses have
+     * seen the candidate's branch go as far, since its own was then never confirmed.
+     */
+    boolean counts(History candidate, EntryId voterLast, Map<Seat, Witnessed> heard) {
+        Set<Seat> overruling = Maps.filterValues(
+                        heard, one -> one.vouchesUpTo(voterLast.term(), candidate) >= voterLast.index())
+                .keySet();
+        return candidate.covers(voterLast)
+                || panels.stream().allMatch(panel -> panel.hasMajority(overruling::contains));
+    }
+
+    /**
      * The index after which a candidate must drop its entries, if they are a branch that cannot win and keeps another from
      * winning. Most gateways may be on a branch that was never confirmed. So unless most witnesses name one entry of another
      * branch, all must answer, and the candidate keeps whatever any has seen.

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.raft.Timeline.Sighting;
 import dev.weft.cluster.rpc.Address;
@@ -27,22 +28,26 @@ import java.util.function.Supplier;
  * {@link Timeline}. The memory is also kept in a file, for when the whole cluster is restarted.
  */
 public final class Witness implements AutoCloseable {
-    static final Endpoint<Testimony, Sighting> TESTIFY =
-            new Endpoint<>("catalog.testify", Testimony.class, Sighting.class);
+    static final Endpoint<Testimony, Shown> TESTIFY = new Endpoint<>("catalog.testify", Testimony.class, Shown.class);
 
     private static final Logger log = Logger.get(Witness.class);
     private static final Duration PERIOD = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int FORMAT = 1;
 
+    /** @param entry the last that the leader had applied, which shows up one that is resumed and goes on under the same mark */
+    record Shown(Sighting sighting, EntryId entry) {}
+
     /** @param followedRevision the revision of the worker's own copy of the catalog, which may be newer than the sighting */
-    record Testimony(String clusterId, String node, Sighting seen, long followedRevision) {
-        boolean contradicts(Snapshot snapshot) {
-            return followedRevision > snapshot.revision() || Timeline.lacks(snapshot, seen);
+    record Testimony(String clusterId, String node, Shown seen, long followedRevision) {
+        boolean contradicts(Snapshot snapshot, History history) {
+            return followedRevision > snapshot.revision()
+                    || Timeline.lacks(snapshot, seen.sighting)
+                    || (seen.entry.term() >= Lineage.startOf(snapshot.revision()) && history.hasTwinOf(seen.entry));
         }
 
         long newestRevision() {
-            return Math.max(followedRevision, seen.revision());
+            return Math.max(followedRevision, seen.sighting.revision());
         }
     }
 
@@ -61,7 +66,7 @@ public final class Witness implements AutoCloseable {
     private final Lock speaking = new ReentrantLock(true);
     private final BackgroundLoop speaker;
     private final BackgroundLoop saver;
-    private volatile Sighting seen;
+    private volatile Shown seen;
     private int gatewayIndex;
     private Sighting saved;
     private boolean closed;
@@ -79,7 +84,7 @@ public final class Witness implements AutoCloseable {
         this.clusterId = clusterId;
         this.gatewayIndex = node.hashCode();
         this.saved = load();
-        this.seen = saved;
+        this.seen = new Shown(saved, EntryId.NONE);
         this.testimony = () -> new Testimony(clusterId.get(), node, seen, followedRevision.getAsLong());
         this.speaker = BackgroundLoop.start("catalog-witness", () -> PERIOD, () -> {
             try {
@@ -134,7 +139,7 @@ public final class Witness implements AutoCloseable {
     }
 
     private synchronized void save() {
-        Sighting now = seen;
+        Sighting now = seen.sighting;
         if (!closed && !now.equals(saved)) {
             try {
                 DurableFiles.replace(file, Json.toBytes(Stored.of(clusterId.get(), now.mark(), now.revision())));

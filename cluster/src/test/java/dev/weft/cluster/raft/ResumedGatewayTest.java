@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
@@ -12,6 +13,8 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.raft.RatisTransport.FromFollower;
 import dev.weft.cluster.raft.RatisTransport.FromLeader;
+import dev.weft.cluster.raft.Witness.Shown;
+import dev.weft.cluster.raft.Witness.Testimony;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Dispatcher;
 import dev.weft.cluster.rpc.Endpoint;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -144,6 +148,31 @@ final class ResumedGatewayTest {
         }
     }
 
+    /** The worker has seen the same mark and revision as the gateway has now, but in the future that the gateway forgot. */
+    @Test
+    void theOnlyGatewayStopsWhenAWorkerHasSeenAnEntryThatItHasWrittenOver() {
+        Address only = new Address("g", 1);
+        Node node = connect(only);
+        RaftCatalog catalog =
+                new RaftCatalog(root.resolve("raft"), only, List.of(only), () -> "", node, node, Runnable::run);
+        catalogs.put(only, catalog);
+        parts.add(catalog::close);
+        put(only, "old");
+        catalog.update(snapshot ->
+                Transaction.on(snapshot).put(RaftCatalog.CLUSTER_KEY, "ours").build());
+        UnaryOperator<Shown> testify =
+                seen -> node.call(Peer.at(only), Witness.TESTIFY, new Testimony("ours", "w", seen, 0), Duration.ZERO);
+        Shown shown = testify.apply(new Shown(Timeline.Sighting.NONE, EntryId.NONE));
+        put(only, "new");
+        assertThat(testify.apply(shown).sighting().revision())
+                .isGreaterThan(shown.sighting().revision());
+
+        EntryId forgotten = new EntryId(shown.entry().position(), shown.entry().nonce() + 1);
+        assertThatThrownBy(() -> testify.apply(new Shown(shown.sighting(), forgotten)))
+                .hasMessageContaining("has seen changes");
+        assertThat(read(only)).contains("has seen changes that the catalog lacks");
+    }
+
     /** Returns a heartbeat from after its last commit. */
     private AppendEntriesRequestProto freezeTheLeader() {
         catalogs.keySet().forEach(this::awaitRead);
@@ -210,10 +239,14 @@ final class ResumedGatewayTest {
                         .map(this::panelAt)
                         .allMatch(panel -> panel.seats().size() == workerCount
                                 && panel.core().isEmpty()));
-        await(
-                "a leader",
-                () -> gateways.stream()
-                        .anyMatch(gateway -> catalogs.get(leader = gateway).isLeader()));
+        await("a leader", () -> {
+            gateways.stream()
+                    .filter(gateway -> catalogs.get(gateway).isLeader())
+                    .forEach(gateway -> {
+                        leader = gateway;
+                    });
+            return leader != null;
+        });
         second = gateways.get((gateways.indexOf(leader) + 1) % 3);
         third = gateways.get((gateways.indexOf(leader) + 2) % 3);
     }

@@ -1,12 +1,15 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.rpc.Address;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The elections of a {@link ModelGateway}, as in {@link Ballot}. */
 final class ModelCandidate {
@@ -28,15 +31,22 @@ final class ModelCandidate {
         }
         Round round = current.get();
         Quorum quorum = self.quorum(Plant.MAJORITY_ELECTS);
+        round.votes.forEach((voter, last) -> {
+            if (quorum.counts(memory.log, last, round.witnessed) || self.plants(Plant.VOTES_OF_FORKED_LOGS_COUNT)) {
+                round.counted.add(voter);
+            }
+        });
         if (memory.clock - round.startedAt > ModelGateway.WINDOW) {
             self.stepDown();
+            Set<Address> forked = round.purpose == Purpose.ELECTION
+                    ? Maps.filterValues(round.votes, memory.log::forksFrom).keySet()
+                    : Set.of();
             Map<Seat, Witnessed> heard = new HashMap<>(round.witnessed);
             if (self.plants(Plant.FORKED_CANDIDATE_DROPS_WHAT_WAS_WITNESSED)) {
                 quorum.seats().forEach(seat -> heard.put(seat, Witnessed.NOTHING));
             }
             if (!self.plants(Plant.FORKED_CANDIDATE_KEEPS_ITS_LOG)) {
-                quorum.disownedAfter(memory.log, memory.commit, round.forkedGateways, heard)
-                        .ifPresent(self::stopAsForgetful);
+                quorum.disownedAfter(memory.log, memory.commit, forked, heard).ifPresent(self::stopAsForgetful);
             }
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {
@@ -64,15 +74,10 @@ final class ModelCandidate {
                     other,
                     () -> Optional.of(other.vote(self.address, term, last, purpose == Purpose.ELECTION)),
                     (round, vote) -> {
-                        ModelLog log = self.memory.log;
                         self.heardOfTerm(vote.term());
                         if (vote.granted()) {
                             round.supporting.add(other.address);
-                            if (log.covers(vote.last()) || self.plants(Plant.VOTES_OF_FORKED_LOGS_COUNT)) {
-                                round.counted.add(other.address);
-                            } else if (purpose == Purpose.ELECTION && log.forksFrom(vote.last())) {
-                                round.forkedGateways.add(other.address);
-                            }
+                            round.votes.put(other.address, vote.last());
                         }
                     });
         }

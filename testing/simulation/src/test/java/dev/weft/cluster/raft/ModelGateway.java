@@ -88,7 +88,7 @@ final class ModelGateway extends ModelNode {
 
     static List<Seat> inOrder(Collection<Seat> seats) {
         return seats.stream()
-                .sorted(comparing(Seat::id).thenComparing(Seat::token))
+                .sorted(comparing(Seat::id).thenComparingLong(Seat::token))
                 .toList();
     }
 

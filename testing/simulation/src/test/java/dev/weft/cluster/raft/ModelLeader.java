@@ -50,7 +50,6 @@ final class ModelLeader {
     }
 
     void tick() {
-        ModelMemory memory = self.memory;
         ModelWorld world = self.world;
         if (world.leadersGiveUp && !world.voters.isMajority(answeredWithin(2 * ModelGateway.ELECTION_TIMEOUT))) {
             self.stepDown();

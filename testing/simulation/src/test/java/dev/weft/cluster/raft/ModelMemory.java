@@ -56,7 +56,7 @@ final class ModelMemory {
         final long startedAt;
         final Set<Address> supporting = new HashSet<>();
         final Set<Address> counted = new HashSet<>();
-        final Set<Address> forkedGateways = new HashSet<>();
+        final Map<Address, EntryId> votes = new HashMap<>();
         final Map<Seat, Word> words = new HashMap<>();
         final Map<Seat, Witnessed> witnessed = new HashMap<>();
         final List<ReplicaStatus> statuses = new ArrayList<>();
@@ -75,7 +75,7 @@ final class ModelMemory {
             Round copy = new Round(number, purpose, startedAt);
             copy.supporting.addAll(supporting);
             copy.counted.addAll(counted);
-            copy.forkedGateways.addAll(forkedGateways);
+            copy.votes.putAll(votes);
             copy.words.putAll(words);
             copy.witnessed.putAll(witnessed);
             copy.statuses.addAll(statuses);

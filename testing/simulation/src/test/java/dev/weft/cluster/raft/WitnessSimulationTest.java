@@ -65,6 +65,7 @@ final class WitnessSimulationTest {
     private static void assertThatSomeScheduleFails(long firstSeed, Plant plant, Breach breach, String failure) {
         assertThat(LongStream.range(firstSeed, firstSeed + SEARCH_MAX)
                         .filter(seed -> outcomeOf(seed, plant, breach).contains(failure))
+                        .boxed()
                         .findFirst())
                 .hasValueSatisfying(seed -> assertThat(outcomeOf(seed, Plant.NONE, Breach.NONE))
                         .as("seed %d under all the rules", seed)

@@ -1,0 +1,122 @@
+# Witnesses: workers vote while a gateway is absent
+
+## The problem
+
+Two bugs had been written off, each with a proof that the gateways alone cannot mend it. [One that is resumed from a snapshot of its
+memory](bugs/gateway-resumed-from-memory-forgets-commits.md) could undo a confirmed change, and [with one of three down, restarting a
+second](bugs/restart-with-a-gateway-down-stops-the-catalog.md) stopped the catalog. Both come from one fact: two majorities of three
+share one gateway, and that one may have forgotten. Both proofs ended with "only a witness of every commit would tell".
+
+## The rule
+
+A *quorum* is all the gateways, or a majority of them and a majority of a *panel* of up to five workers. Every commit, election and
+read needs one. A witness keeps what a Raft voter keeps, without the log: a term, and the name of the last entry that it was shown.
+It refuses a leader of an earlier term, and a candidate whose log lacks that entry.
+
+Any two quorums then share a witness, or a majority of the gateways. If only a minority of the gateways forget, someone in both
+remembers, which is all that Raft's proof asks. So "absent" needs no detector and no clock: any entry that some gateway has not yet
+acknowledged waits for that gateway or for the panel, whichever is first. The 10 ms before the panel is asked only save calls.
+
+- **The panel is an entry of the log,** and counts from the moment that it is appended, together with the one before it until it is
+  known to be committed. A candidate with an old panel meets, in that panel's quorum, someone who has the change.
+- **A witness that has lost its file has no seat.** A seat names a random token in the file.
+- **A restart** needs a majority that includes one gateway which has kept running, and a majority of the panel. Every confirmed change
+  is in that gateway's log or known to the panel. The witnesses promise a later term first, since an absent leader may still count the
+  acknowledgement that the restarted gateway has forgotten. Under a panel of three the quorums alone would make any restart safe. We
+  still ask for the running gateway and a disk that is not empty, so that two old disks of three are as harmless as they were.
+- **A resumed leader breaks another premise of Raft,** that a term and an index name one entry. It writes new entries under indices
+  that it has forgotten, and Ratis's followers acknowledge them as resends. So each entry has a nonce. A follower refuses a twin from
+  the leader that wrote both, and cuts its own for a later leader. A vote counts only if the candidate holds the voter's very entry, or
+  has a later term. A leader that is shown an entry of its own term which it lacks drops its unconfirmed entries, and rejoins.
+- **A resumed leader may also hold an entry and not know that it has confirmed it.** So a read waits for all that a follower or a
+  witness has synced in that term.
+
+## What cannot be had
+
+**With fewer than three workers, no rule both binds and survives a gateway and a worker.** Take gateways A, B, C and workers V, W. To
+survive any such pair, {A, B, V} and {B, C, W} must both be quorums, and they share only B. We chose to survive. There the panel is one
+worker, whose objection counts and whose silence does not.
+
+That alone would make the restart unsafe: A and B could commit without C and the witness, and B's old disk would then pass. So once
+only a bare majority is left, it commits a *core*: only these gateways may go on without the witness. A member of the core can then vouch
+for the other's restart. That takes a fraction of a second after a gateway's death, and about a second after a pause.
+
+**With three or more, a gateway and most of the panel lost at once stop the catalog,** until one returns or `weft recover` dismisses
+the panel. The others cannot tell that from a resumed gateway. This is new, and is the price. One after another they may all go: the
+panel is refilled, and shrinks to one seat and to none. Seats are spread so that no rack with a minority of the gateways has most of
+them, if there are other racks. A cut that takes one gateway and two of a panel of three stalls both sides until it ends.
+
+**The only gateway has no panel.** It is "all the gateways". A binding panel would put a second sync and a call into every commit and
+read, and make it need workers. Its workers now also remember the entry that they were last shown, so a resumed one is stopped
+afterwards even if it has counted past them. For that, and for old disks under most gateways, `Timeline` and `Witness` stay.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The leader tells a worker of each revision before it answers, and a new leader hears the workers | A wrong leader would be elected first, and write over the absent gateway's log. The stop could then end only in `weft recover`. With witnesses as voters it ends when that gateway returns |
+| Wait for witnesses above Ratis, before the client is answered | The collector, the workers' copies and the jobs all act on what is applied, and each would need a guard |
+| Hold a follower's reply in the transport until the witnesses have answered | Ratis sends that follower nothing meanwhile, not even heartbeats |
+| **Move Ratis's next index at once, and its match index later** | Built. What Ratis commits is confirmed, and nothing above it has changed |
+| Workers as full Raft voters | Each would keep the whole log, and a majority of six shares one member too |
+| A majority of all workers | 501 syncs for a commit among 1,000 |
+| Leases, by which a leader promises not to commit without a follower for some seconds | Would help gateways alone, but every follower's death would stall commits for longer than an election, and safety would rest on clocks |
+| A core with no witness at all | Would let gateways alone restart with one down. But if one of the core died just as the third returned, two sound gateways would stop, which today they do not. Not built |
+
+Only the one in bold was built, so the others have no figures.
+
+## The simulation
+
+`WitnessSimulationTest` runs the product's `Quorum`, `Panel`, `Witnessed`, `History`, `Loyalty`, `RejoinRule` and `VoterGate` over a
+model of Raft, with one, three or five gateways and up to nine workers. Messages are lost, late and reordered. Gateways crash, pause,
+are cut off, are resumed from earlier snapshots, and get old and empty disks. Witnesses stop, drain, lose their files and are added.
+Each commit is compared with all that was ever confirmed, and each read with what was confirmed before it began. Then the faults end,
+and the cluster must serve: whole, without a gateway and a worker, and after another restart.
+
+The model has no images, no change of voters, no `weft recover`, no incarnations and no unsynced entries. It is a search, and no proof.
+`AbsentGatewayTest`, `ResumedGatewayTest` and `ReplicaTest` run the wiring on Ratis. No test resumes a real process.
+
+**Our first scheduler was too kind.** It struck at random moments, passed 6,000 schedules, and caught only 8 of 16 planted faults in
+1,500 each. The second gives the network to one bare majority after another, lets their common member forget, and ends each phase just
+after something has happened. It found two faults within 2,000 schedules:
+
+- **A real loss.** A candidate dropped its unconfirmed entries if most gateways had forked from it. Among five, a resumed leader had
+  put its false branch on three, and the one sound holder of the confirmed branch dropped it. Now a candidate keeps all that any
+  witness has seen, unless most name one entry of another branch.
+- **A wrong claim.** We had said that a resume is safe while the panel binds. It is not if the absent gateway has missed a time at which
+  it did not. The assumption below says so.
+
+@RUNS@
+
+| Rule left out | Schedules of 5,000 that lose, fork or misread |
+|---|---|
+| Commits need a quorum | 687 |
+| Entries have nonces | 638 |
+| Elections need a quorum | 321 |
+| A voucher is in the core | 42 |
+| Reads need a quorum | 39 |
+| The old panel counts until the new one is committed | 21 |
+| A read waits for what may have been confirmed | 15 |
+| A restart hears the witnesses | 10 |
+| A forked voter does not count | 7 |
+| A witness without its file has no seat | 6 |
+| A leader names the entry that it replaces at a witness | 5 |
+| Only the core goes on without a single witness | 5 |
+| A witness promises a term | 4 |
+| The new panel counts before it is committed | 2 |
+| A forked candidate drops its entries | None, but 4 never serve again |
+| It keeps what was witnessed | 1 of 30,000 |
+@PROMISE@
+
+## What is assumed
+
+1. Only a minority of the gateways have forgotten at one time. One that is resumed or put back counts until it has caught up.
+2. For a resume: every gateway has heard of a panel of three or five, and no smaller one has been named since. Otherwise a resume is
+   caught only if a witness that saw the change answers.
+3. A witness is not resumed or put back while a gateway is. It may lose its disk.
+4. A resume takes more than 100 ms, and ends the process that it replaces. Otherwise one read could miss a change that was under way at
+   the snapshot. Nothing is lost by that.
+
+## Measured
+
+@MEASURED@
