@@ -51,7 +51,7 @@ public final class CatalogPreview {
 
     static void serve(Rpc rpc, Supplier<Replica> replica, BooleanSupplier waiting) {
         rpc.handle(STANDING, _ -> {
-            LogPosition last = replica.get().last();
+            LogPosition last = replica.get().log().last();
             return new Standing(last.term(), last.index(), waiting.getAsBoolean());
         });
         rpc.handleWithBytes(CONTENTS, _ -> {
@@ -91,12 +91,14 @@ public final class CatalogPreview {
         if (image.isPresent()) {
             state.restore(image.get().read());
         }
-        long last = replica.last().index();
+        long last = replica.log().last().index();
         for (long index =
                         image.map(ImageFile::position).orElse(LogPosition.NONE).index() + 1;
                 index <= last;
                 index++) {
-            LogEntryProto entry = replica.entryAt(index);
+            LogEntryProto entry = replica.log()
+                    .get(index)
+                    .orElseThrow(() -> new ClusterException("This gateway's log has changed meanwhile"));
             state.enter(entry.getTerm());
             if (entry.hasStateMachineLogEntry()) {
                 state.apply(CatalogMachine.transactionIn(entry));

@@ -92,7 +92,7 @@ final class StoreWorld extends SimulatedWorld {
     /** Goes on from these entries, in a new lineage. */
     void recover(List<Entry> entries) {
         long revision = truth().revision();
-        catalog.restore(new CatalogState.Image(revision, entries, Map.of()));
+        catalog.restore(new CatalogState.Image(revision, entries, Map.of(), 0));
         catalog.enter(Lineage.after(revision, Instant.EPOCH));
     }
 
