@@ -20,7 +20,7 @@ Only the chosen ones were built.
 ## The rule
 
 Each start notes the mount points under which the folder and its `store` lie, unless both are `/`. A start is refused if the path now falls through to a file system above that mount point. Any disk that is mounted there passes, and so does a link that was turned to another disk.
-A folder that names the noted node passes too, since its files were moved on purpose. Asking only whether the folder is empty would have let in what an earlier stand-in left beneath.
+At first a folder that named the noted node passed too, as one whose files had been moved off the disk on purpose. That was wrong. The usual way to add a disk is to copy the folder onto it and mount it over the original, and a single node then answered from that stale copy and took writes. Now nothing beneath counts. The note goes by the folder's real path, so that a link does not get round it.
 
 The way out is to delete the note, which the error names. A flag would end up in `node.conf` and switch the guard off for good. The exit status is 1, so systemd keeps trying, and the node starts by itself once the disk is mounted.
 

@@ -85,20 +85,6 @@ final class Identity implements AutoCloseable {
         return !copiesIn(directory).stream().allMatch(Files::notExists);
     }
 
-    /** The node that a sound copy in the directory names. Nothing is locked or written. */
-    static Optional<String> nodeIdIn(Path directory) {
-        for (Path copy : copiesIn(directory)) {
-            try {
-                if (Json.read(Files.readAllBytes(copy), Stored.class) instanceof Stored found && found.isSound()) {
-                    return Optional.of(found.nodeId());
-                }
-            } catch (IOException | IllegalArgumentException _) {
-                // The other copy may do.
-            }
-        }
-        return Optional.empty();
-    }
-
     private static List<Path> copiesIn(Path directory) {
         return List.of(directory.resolve("identity.json"), directory.resolve("identity-spare.json"));
     }

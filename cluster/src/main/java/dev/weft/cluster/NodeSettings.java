@@ -43,11 +43,6 @@ public record NodeSettings(
         return !Identity.existsIn(clusterDirectory());
     }
 
-    /** The id of the node that the directory names, if that can be read. */
-    public Optional<String> recordedNodeId() {
-        return Identity.nodeIdIn(clusterDirectory());
-    }
-
     Path clusterDirectory() {
         return directory.resolve("cluster");
     }

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Keeps a node from starting on the folder beneath a disk that is not mounted. It would take writes there, which the disk
@@ -31,7 +30,7 @@ final class MountGuard {
     private static final int FORMAT = 1;
 
     /** The mount points are those of the node's folder and of its store, which may have a disk of its own. */
-    private record Note(int format, String folder, String nodeId, String mountPoint, String storeMountPoint) {}
+    private record Note(int format, String folder, String mountPoint, String storeMountPoint) {}
 
     private final Path directory;
     private final Mounts mounts;
@@ -42,7 +41,7 @@ final class MountGuard {
         this.directory = directory;
         this.mounts = mounts;
         String name = Hashing.sha256()
-                .hashString(directory.toAbsolutePath().normalize().toString(), UTF_8)
+                .hashString(Mounts.real(directory).toString(), UTF_8)
                 .toString();
         this.notes = places.stream()
                 .map(place -> place.resolve("disk-" + name.substring(0, 16) + ".json"))
@@ -66,32 +65,29 @@ final class MountGuard {
     }
 
     /**
-     * @param nodeId of the node that the folder names now, if it names any
+     * What lies beneath proves nothing, even if it is this very node: it may be what was copied onto the disk long ago.
+     *
      * @throws CommandException if the folder's disk is not mounted
      */
-    void check(Optional<String> nodeId) {
+    void check(boolean newNode) {
         Path store = StoreFolder.in(directory);
         for (Path file : notes) {
             read(file).ifPresent(note -> {
-                // A node's own files may have been moved off their disk on purpose.
-                if (!nodeId.equals(Optional.of(note.nodeId()))) {
-                    requireMounted(directory, Path.of(note.mountPoint()), "delete " + file);
-                }
-                if (!note.storeMountPoint().equals(note.mountPoint()) && isEmpty(store)) {
-                    requireMounted(store, Path.of(note.storeMountPoint()), "delete " + file);
-                }
+                requireMounted(directory, Path.of(note.mountPoint()), "delete " + file);
+                requireMounted(store, Path.of(note.storeMountPoint()), "delete " + file);
             });
         }
-        if (nodeId.isEmpty()) {
+        if (newNode) {
             mounts.expected().forEach(expected -> requireMounted(store, expected, "take it out of /etc/fstab"));
         }
     }
 
     /** Notes where the folder lies now. A node that finds no place for that goes on without. */
-    void note(String nodeId) {
+    void note() {
         Path mountPoint = mounts.holding(directory);
         Path storeMountPoint = mounts.holding(StoreFolder.in(directory));
-        var note = new Note(FORMAT, directory.toString(), nodeId, mountPoint.toString(), storeMountPoint.toString());
+        var note =
+                new Note(FORMAT, Mounts.real(directory).toString(), mountPoint.toString(), storeMountPoint.toString());
         boolean wanted = !mountPoint.equals(Mounts.ROOT) || !storeMountPoint.equals(Mounts.ROOT);
         for (Path file : notes) {
             // A note on the disk itself would be away just when it is needed.
@@ -149,13 +145,5 @@ final class MountGuard {
     /** Anyone may make files in {@code /var/tmp}. */
     private static boolean isOwn(Path path) throws IOException {
         return Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")));
-    }
-
-    private static boolean isEmpty(Path folder) {
-        try (Stream<Path> entries = Files.list(folder)) {
-            return entries.findAny().isEmpty();
-        } catch (IOException _) {
-            return true;
-        }
     }
 }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 record Mounts(List<Path> mounted, List<Path> expected) {
     static final Path ROOT = Path.of("/");
 
+    private static final int LINKS_MAX = 40;
     private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
     private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
@@ -57,16 +58,29 @@ record Mounts(List<Path> mounted, List<Path> expected) {
                 && !mountPoint.equals(ROOT);
     }
 
-    /** The path with its links followed, as far as it exists. */
+    /** The path with its links followed, also those that lead to nothing, as into a missing disk. */
     static Path real(Path path) {
+        return real(path, LINKS_MAX);
+    }
+
+    private static Path real(Path path, int linksLeft) {
         Path absolute = path.toAbsolutePath();
         try {
             return absolute.toRealPath();
         } catch (IOException _) {
             Path parent = absolute.getParent();
-            return parent == null
-                    ? absolute
-                    : real(parent).resolve(absolute.getFileName()).normalize();
+            if (parent == null) {
+                return absolute;
+            }
+            Path found = real(parent, linksLeft).resolve(absolute.getFileName()).normalize();
+            try {
+                return linksLeft == 0
+                        ? found
+                        : real(found.resolveSibling(Files.readSymbolicLink(found)), linksLeft - 1);
+            } catch (IOException _) {
+                // It is no link.
+                return found;
+            }
         }
     }
 

@@ -56,7 +56,7 @@ final class Node implements AutoCloseable {
         FolderSync.run(settings.directory());
         StoreFolder files = own(StoreFolder.open(settings.directory(), retention));
         cluster = own(ClusterNode.start(settings, UnaryOperator.identity(), files::serve));
-        MountGuard.of(settings.directory()).note(cluster.self().id());
+        MountGuard.of(settings.directory()).note();
         if (cluster.self().gateway()) {
             Upgrade.complete(cluster.catalog());
         }

@@ -116,7 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .build();
         PrintStream terminal = System.err;
         Duration keptFor = Retention.of(retention);
-        MountGuard.of(settings.directory()).check(settings.recordedNodeId());
+        MountGuard.of(settings.directory()).check(settings.describeANewNode());
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();

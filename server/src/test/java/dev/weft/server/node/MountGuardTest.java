@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The folders are real, and the tables of mounts are made up. */
 final class MountGuardTest {
-    private static final Optional<String> EMPTY = Optional.empty();
+    private static final boolean EMPTY = true;
+    private static final boolean WITH_A_NODE = false;
 
     private Path root;
     private Path disk;
@@ -37,13 +37,14 @@ final class MountGuardTest {
     @ValueSource(strings = {"", "weft/node"})
     void aFolderBeneathItsMissingDiskIsRefusedUntilADiskIsThereOrTheNoteIsGone(String below) throws IOException {
         Path node = disk.resolve(below);
-        guard(node, disk).note("n1");
+        guard(node, disk).note();
         Path note = onlyNote();
 
         assertThatThrownBy(() -> guard(node).check(EMPTY))
                 .hasMessageContaining("is not mounted at " + disk)
                 .hasMessageEndingWith("delete " + note);
-        assertThatThrownBy(() -> guard(node).check(Optional.of("an earlier stand-in")))
+        assertThatThrownBy(() -> guard(node).check(WITH_A_NODE))
+                .as("the folder from which the disk was filled")
                 .hasMessageContaining("is not mounted");
         assertStarts(guard(node, disk), EMPTY);
 
@@ -52,19 +53,21 @@ final class MountGuardTest {
     }
 
     @Test
-    void aNodeThatWasMovedOffItsDiskStartsAndForgetsTheDisk() {
-        guard(disk, disk).note("n1");
+    void theFolderIsKnownUnderAnyOfItsNamesEvenIfTheyLeadNowhere() throws IOException {
+        Path node = disk.resolve("weft/node");
+        guard(node, disk).note();
+        Path toParent = Files.createSymbolicLink(root.resolve("to-parent"), disk);
+        Path toFolder = Files.createSymbolicLink(root.resolve("to-folder"), root.relativize(node));
 
-        assertStarts(guard(disk), Optional.of("n1"));
-        guard(disk).note("n1");
-
-        assertStarts(guard(disk), EMPTY);
+        for (Path name : List.of(toParent.resolve("weft/node"), toFolder, disk.resolve("weft/./node"))) {
+            assertThatThrownBy(() -> guard(name).check(EMPTY)).hasMessageContaining("is not mounted at " + disk);
+        }
     }
 
     @Test
     void aLinkIsFollowedAndMayBeTurnedToAnotherDisk() throws IOException {
         Path link = Files.createSymbolicLink(root.resolve("link"), disk);
-        guard(link, disk).note("n1");
+        guard(link, disk).note();
         assertThatThrownBy(() -> guard(link).check(EMPTY)).hasMessageContaining("is not mounted");
 
         Path other = Files.createDirectory(root.resolve("other"));
@@ -77,10 +80,10 @@ final class MountGuardTest {
     @Test
     void aStoreOnADiskOfItsOwnIsGuardedToo() {
         Path store = disk.resolve("store");
-        guard(disk, store).note("n1");
+        guard(disk, store).note();
 
-        assertThatThrownBy(() -> guard(disk).check(Optional.of("n1"))).hasMessageContaining("not mounted at " + store);
-        assertStarts(guard(disk, store), Optional.of("n1"));
+        assertThatThrownBy(() -> guard(disk).check(WITH_A_NODE)).hasMessageContaining("not mounted at " + store);
+        assertStarts(guard(disk, store), WITH_A_NODE);
     }
 
     @Test
@@ -100,7 +103,7 @@ final class MountGuardTest {
 
     @Test
     void aDamagedNoteOrASystemThatTellsNothingLetsTheNodeRejoin() throws IOException {
-        guard(disk, disk).note("n1");
+        guard(disk, disk).note();
         assertStarts(new MountGuard(disk, Mounts.parse("", ""), places), EMPTY);
 
         Files.writeString(onlyNote(), "{\"format\": 1, \"nodeI");
@@ -116,8 +119,8 @@ final class MountGuardTest {
         }
     }
 
-    private static void assertStarts(MountGuard guard, Optional<String> nodeId) {
-        assertThatCode(() -> guard.check(nodeId)).doesNotThrowAnyException();
+    private static void assertStarts(MountGuard guard, boolean empty) {
+        assertThatCode(() -> guard.check(empty)).doesNotThrowAnyException();
     }
 
     private MountGuard guard(Path node, Path... mounted) {
