@@ -20,7 +20,7 @@ acknowledged waits for that gateway or for the panel, whichever is first. The 10
 - **The panel is an entry of the log,** and counts from the moment that it is appended, together with the one before it until it is
   known to be committed. A candidate with an old panel meets, in that panel's quorum, someone who has the change.
 - **A witness that has lost its file has no seat.** A seat names a random token in the file.
-- **A restart** needs a majority that includes one gateway which has kept running, and a majority of the panel. Every confirmed change
+- **A restart** needs a majority that includes one gateway which has kept running, and a majority of the panel that has too, or has been caught up since. Every confirmed change
   is in that gateway's log or known to the panel. The witnesses promise a later term first, since an absent leader may still count the
   acknowledgement that the restarted gateway has forgotten. Under a panel of three the quorums alone would make any restart safe. We
   still ask for the running gateway and a disk that is not empty, so that two old disks of three are as harmless as they were.
@@ -31,11 +31,12 @@ acknowledged waits for that gateway or for the panel, whichever is first. The 10
 - **A resumed leader may also hold an entry and not know that it has confirmed it.** So a read waits for all that a follower or a
   witness has synced in that term.
 
-## What cannot be had
+## What we chose not to have
 
 **With fewer than three workers, no rule both binds and survives a gateway and a worker.** Take gateways A, B, C and workers V, W. To
-survive any such pair, {A, B, V} and {B, C, W} must both be quorums, and they share only B. We chose to survive. There the panel is one
-worker, whose objection counts and whose silence does not.
+survive any such pair, {A, B, V} and {B, C, W} must both be quorums, and they share only B. That is a trade-off, and no proof that nothing could be done: a single seat could bind, and
+the catalog would then stop whenever a gateway and that worker fail together. We chose to survive, since those failures are ordinary and a resume
+is an operator's act. So while fewer than three workers are up, the panel is one worker, whose objection counts and whose silence does not.
 
 That alone would make the restart unsafe: A and B could commit without C and the witness, and B's old disk would then pass. So once
 only a bare majority is left, it commits a *core*: only these gateways may go on without the witness. A member of the core can then vouch
@@ -46,7 +47,7 @@ the panel. The others cannot tell that from a resumed gateway. This is new, and 
 panel is refilled, and shrinks to one seat and to none. Seats are spread so that no rack with a minority of the gateways has most of
 them, if there are other racks. A cut that takes one gateway and two of a panel of three stalls both sides until it ends.
 
-**The only gateway has no panel.** It is "all the gateways". A binding panel would put a second sync and a call into every commit and
+**The only gateway has no panel.** That is a choice too, where it has workers. A binding panel would put a second sync and a call into every commit and
 read, and make it need workers. Its workers now also remember the entry that they were last shown, so a resumed one is stopped
 afterwards even if it has counted past them. For that, and for old disks under most gateways, `Timeline` and `Witness` stay.
 
@@ -86,7 +87,15 @@ after something has happened. It found two faults within 2,000 schedules:
 - **A wrong claim.** We had said that a resume is safe while the panel binds. It is not if the absent gateway has missed a time at which
   it did not. The assumption below says so.
 
-@RUNS@
+**The model missed a loss that a second reader found on real processes.** A gateway and two witnesses were put back to old disks together,
+as by a rack's snapshot, and the witnesses vouched for the gateway. We had written that down as an assumption, but before witnesses the same
+gateway would have waited. Now a witness that has started counts for a restart only once a leader has caught it up.
+
+With the first two mended, 70,000 schedules lost, forked and misread nothing. They held 126,000 resumes, of which 32,000 were of a leader. In 70
+the catalog stayed stopped after the faults. Each had two branches of a resumed leader, and also witnesses that were split or had lost a disk,
+or a second gateway that had forgotten. (In one, seed 57273, a few witnesses had merely seen more than the rest. The referee does not excuse
+that, so a run that long fails on it.) That needs `weft recover`, which takes the longest log, and that may be the unconfirmed one.
+The counts below are from before the last rule, by which a forked voter counts once the witnesses have overruled it.
 
 | Rule left out | Schedules of 5,000 that lose, fork or misread |
 |---|---|
@@ -105,17 +114,20 @@ after something has happened. It found two faults within 2,000 schedules:
 | A witness promises a term | 4 |
 | The new panel counts before it is committed | 2 |
 | A forked candidate drops its entries | None, but 4 never serve again |
-| It keeps what was witnessed | 1 of 30,000 |
-@PROMISE@
+| It keeps what was witnessed | 1 of 30,000, and so has a test of its own |
+| A restarted witness vouches for nobody | 48 of 1,500 in which witnesses get old disks |
+| The witnesses promise a term at a restart | None of 65,000, so the test writes that order out |
 
 ## What is assumed
 
 1. Only a minority of the gateways have forgotten at one time. One that is resumed or put back counts until it has caught up.
 2. For a resume: every gateway has heard of a panel of three or five, and no smaller one has been named since. Otherwise a resume is
    caught only if a witness that saw the change answers.
-3. A witness is not resumed or put back while a gateway is. It may lose its disk.
+3. A witness is not resumed while a gateway has forgotten, or put back while a gateway is resumed. It may lose its disk.
 4. A resume takes more than 100 ms, and ends the process that it replaces. Otherwise one read could miss a change that was under way at
    the snapshot. Nothing is lost by that.
+5. With one or two workers, a gateway's clone is not started at its address while the original is alive and another gateway is absent.
+   The absent one is not told of the new [incarnation](consensus.md#a-voter-that-is-there-twice), and one seat does not bind.
 
 ## Measured
 

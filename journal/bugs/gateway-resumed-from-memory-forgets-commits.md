@@ -1,4 +1,4 @@
-# In a cluster with fewer than three workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change
+# With one gateway, or while fewer than three workers are up, a gateway that is resumed from a snapshot of its memory can undo a confirmed change
 
 - **Area:** catalog
 - **Class:** LOSS
@@ -6,16 +6,16 @@
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
-- **Known issue:** With one gateway, or fewer than three workers, a gateway that is resumed from a snapshot of its running machine can lose changes, if all others that hold them are lost or cut off too. Boot a restored machine afresh.
+- **Known issue:** With one gateway, or if fewer than three workers have been up since all gateways last were, a gateway that is resumed from a snapshot of its running machine can lose changes, if all others that hold them are lost or cut off too. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
 **Cause.** Every node that held the change has failed at once: one is gone, and one has forgotten.
 
-**Fix.** [Witnesses mend it](gateway-resumed-from-memory-undid-commits.md) where there are three workers. None is possible among the gateways. In a second run B was merely paused from the snapshot on, and A died with nothing confirmed. B and C are the same in every bit in both runs, and in the second they must serve, since they are a sound majority.
+**Fix.** [Witnesses mend it](gateway-resumed-from-memory-undid-commits.md) where there are three workers. None is possible among the gateways, given that any two sound ones must serve, also after a pause. In a second run B was merely paused from the snapshot on, and A died with nothing confirmed. B and C are the same in every bit in both runs, and in the second they must serve, since they are a sound majority.
 A jump of the clock does not tell the runs apart, as a pause makes one too. Only a sign from the hypervisor could, and not every one gives it.
 
-With one or two workers, a witness that answers prevents the loss. One that is silent [cannot be waited for](../witnesses.md#what-cannot-be-had), or a gateway and a worker that fail together would stop the catalog.
-The only gateway is stopped afterwards, by a worker that has seen what it forgot.
+With one or two workers, a witness that answers prevents the loss. To wait for a silent one would close the gap, but a gateway and that worker failing together would then stop the catalog. [We chose not to](../witnesses.md#what-we-chose-not-to-have).
+The only gateway has no witnesses, also by choice. It is stopped afterwards, by a worker that has seen what it forgot.
 
 **Cost.** None.

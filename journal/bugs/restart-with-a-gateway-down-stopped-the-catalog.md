@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** none
-- **Test:** `AbsentGatewayTest.twoGatewaysWithSoundDisksServeWhileTheThirdIsDown`, `AbsentGatewayTest.anOldDiskThatLacksAWitnessedChangeWaitsForTheGatewayThatHasIt`, `AbsentGatewayTest.aSingleWitnessVouchesForNoGatewayThatTheOthersMayHaveLeftOut`, `WitnessSimulationTest`
+- **Test:** `AbsentGatewayTest.twoGatewaysWithSoundDisksServeWhileTheThirdIsDown`, `AbsentGatewayTest.anOldDiskThatLacksAWitnessedChangeWaitsForTheGatewayThatHasIt`, `AbsentGatewayTest.aSingleWitnessVouchesForNoGatewayThatTheOthersMayHaveLeftOut`, `AbsentGatewayTest.witnessesThatArePutBackWithAGatewayDoNotVouchForIt`, `WitnessSimulationTest`
 
 **How it showed.** Two gateways with sound disks ran, and served nothing until the third was back.
 
@@ -13,4 +13,4 @@
 
 **Fix.** Workers [witness](../witnesses.md) every change that some gateway lacks. So the running gateway and the witnesses together know of all that was confirmed, and the restarted one goes on if either log has that. One worker is enough. [Gateways alone](restart-with-a-gateway-down-stops-the-catalog.md) still wait.
 
-**Cost.** The restarted gateway waits two seconds, and there is an election. It still waits for the third gateway if its disk is empty, if no other gateway has kept running, or, with one or two workers, if it stopped within a moment of the third.
+**Cost.** The restarted gateway waits two seconds, and there is an election. It still waits for the third gateway if its disk is empty, if no other gateway has kept running, if most witnesses restarted with it, or, with one or two workers, if it stopped within a moment of the third.

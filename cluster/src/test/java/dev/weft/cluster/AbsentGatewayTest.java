@@ -94,6 +94,32 @@ final class AbsentGatewayTest {
         assertThat(cluster.get(1, "key")).contains("new");
     }
 
+    @Test
+    void witnessesThatArePutBackWithAGatewayDoNotVouchForIt() throws IOException {
+        start(3);
+        int[] rack = {1, 3, 4};
+        cluster.stop(rack);
+        for (int node : rack) {
+            cluster.backUp(node);
+        }
+        cluster.start(rack);
+        awaitPanel(panel -> panel.get("seats").size() == 3, 0, 1, 2);
+        cluster.isolate(2);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1, 3, 4, 5);
+        for (int node : rack) {
+            cluster.restore(node);
+        }
+        cluster.heal();
+        cluster.launch(rack);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(cluster.catalog(2)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        }
+        cluster.start(0);
+        assertThat(cluster.get(1, "key")).contains("new");
+    }
+
     /** The gateway that was cut off does not know that the other two went on, and the one worker was out of their reach. */
     @Test
     void aSingleWitnessVouchesForNoGatewayThatTheOthersMayHaveLeftOut() throws IOException {

@@ -54,7 +54,7 @@ final class Ballot {
     }
 
     private boolean isElectedBy(Seat seat) {
-        Witnessed before = replica.witnesses().promise(seat, term);
+        Witnessed before = replica.witnesses().promise(seat, term).witnessed();
         heard.put(seat, before);
         votes.forEach((voter, last) -> poll.supportedBy(voter, counts(last)));
         return before.elects(term, log);

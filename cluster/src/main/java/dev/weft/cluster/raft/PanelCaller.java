@@ -4,6 +4,11 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.WitnessSeat.Answer;
+import dev.weft.cluster.raft.WitnessSeat.CatchingUp;
+import dev.weft.cluster.raft.WitnessSeat.Enrolment;
+import dev.weft.cluster.raft.WitnessSeat.Promise;
+import dev.weft.cluster.raft.WitnessSeat.Showing;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,32 +42,43 @@ final class PanelCaller {
         return threads;
     }
 
-    /** The seats that these workers can take. Those that do not answer are left out. */
-    Map<Member, Seat> enrol(Collection<Member> workers) {
+    /** Those that do not answer are left out. */
+    Map<Member, Enrolment> enrol(Collection<Member> workers) {
         return FanOut.ask(
-                workers,
-                Function.identity(),
-                worker -> new Seat(worker.id(), worker.address(), rpc.call(worker, WitnessSeat.ENROL, null, TIMEOUT)),
+                workers, Function.identity(), worker -> rpc.call(worker, WitnessSeat.ENROL, null, TIMEOUT), threads);
+    }
+
+    /** Tells whether all of them are current afterwards. */
+    boolean catchUp(Map<Member, Enrolment> workers, EntryId confirmed) {
+        Map<Member, Boolean> current = FanOut.ask(
+                workers.entrySet(),
+                Map.Entry::getKey,
+                worker -> {
+                    Enrolment enrolment = worker.getValue();
+                    Showing showing = new Showing(
+                            enrolment.token(), enrolment.state().witnessed().last(), confirmed);
+                    return rpc.call(
+                            worker.getKey(), WitnessSeat.CATCH_UP, new CatchingUp(enrolment.start(), showing), TIMEOUT);
+                },
                 threads);
+        return current.size() == workers.size() && !current.containsValue(false);
     }
 
     Witnessed look(Seat seat) {
-        return promise(seat, 0);
+        return promise(seat, 0).witnessed();
     }
 
-    Witnessed promise(Seat seat, long term) {
+    Answer promise(Seat seat, long term) {
         return limit.call(
-                seat.address(),
-                () -> rpc.call(seat, WitnessSeat.PROMISE, new WitnessSeat.Promise(seat.token(), term), TIMEOUT));
+                seat.address(), () -> rpc.call(seat, WitnessSeat.PROMISE, new Promise(seat.token(), term), TIMEOUT));
     }
 
     /** Asks each for a promise, and returns the answers that came. */
-    Map<Seat, Witnessed> promises(Collection<Seat> seats, long term) {
+    Map<Seat, Answer> promises(Collection<Seat> seats, long term) {
         return FanOut.ask(seats, Function.identity(), seat -> promise(seat, term), threads);
     }
 
     Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
-        return rpc.call(
-                seat, WitnessSeat.RECORD, new WitnessSeat.Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
+        return rpc.call(seat, WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
     }
 }

@@ -2,12 +2,14 @@ package dev.weft.cluster.raft;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.WitnessSeat.Enrolment;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -23,13 +25,14 @@ final class PanelKeeper {
 
     private static final Logger log = Logger.get(PanelKeeper.class);
     private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
     private final ReplicaSupervisor supervisor;
     private final Leadership leadership;
     private final Supplier<List<Member>> alive;
     private final BanList<String> unwell = new BanList<>(Duration.ofSeconds(10));
-    private Map<Member, Seat> enrolled = Map.of();
+    private Map<Member, Enrolment> enrolled = Map.of();
     private Deadline checkDue = Deadline.after(Duration.ZERO);
 
     PanelKeeper(ReplicaSupervisor supervisor, Leadership leadership, Supplier<List<Member>> alive) {
@@ -65,8 +68,11 @@ final class PanelKeeper {
                         .toList(),
                 member -> seated.contains(member.id()));
         if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
+            checkDue = Deadline.after(RETRY_PAUSE);
             enrolled = replica.witnesses().enrol(chosen);
-            checkDue = Deadline.after(CHECK_PERIOD);
+            if (enrolled.size() == chosen.size() && catchUp(replica, term)) {
+                checkDue = Deadline.after(CHECK_PERIOD);
+            }
         }
         if (enrolled.size() < chosen.size()) {
             chosen.stream().filter(one -> !enrolled.containsKey(one)).forEach(one -> unwell.ban(one.id(), now));
@@ -74,7 +80,13 @@ final class PanelKeeper {
         }
         Set<Address> present = new HashSet<>(quorum.voters().current());
         present.removeAll(replica.absentFollowers());
-        Panel wanted = Panel.of(term, Set.copyOf(enrolled.values()), quorum.voters(), present);
+        Set<Seat> seats = enrolled.entrySet().stream()
+                .map(one -> new Seat(
+                        one.getKey().id(),
+                        one.getKey().address(),
+                        one.getValue().token()))
+                .collect(toUnmodifiableSet());
+        Panel wanted = Panel.of(term, seats, quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
             Transaction naming = LogEntries.naming(wanted);
             leadership.reign().submit(naming.requestId(), naming.encode(), Deadline.after(SUBMIT_WAIT));
@@ -83,6 +95,31 @@ final class PanelKeeper {
                         "While a gateway is absent, the catalog's witnesses are %s",
                         chosen.stream().map(Member::address).toList());
             }
+        }
+    }
+
+    /**
+     * Shows those that have just started a commit that covers all that they can have witnessed before, and tells whether all
+     * are current. A failure must not keep the panel from changing, which may be what cures it.
+     */
+    private boolean catchUp(Replica replica, long term) throws InterruptedException {
+        Map<Member, Enrolment> behind =
+                Maps.filterValues(enrolled, one -> !one.state().current());
+        if (behind.isEmpty()) {
+            return true;
+        }
+        try {
+            LogPosition last = replica.log().last();
+            if (leadership.readIndex().term() != term
+                    || !replica.machine().awaitApplied(last, Deadline.after(SUBMIT_WAIT))) {
+                return false;
+            }
+            return replica.log()
+                    .entryAt(replica.applied().index())
+                    .filter(entry -> entry.term() == term && replica.witnesses().catchUp(behind, entry))
+                    .isPresent();
+        } catch (ClusterException _) {
+            return false;
         }
     }
 }

@@ -3,8 +3,10 @@ package dev.weft.cluster.raft;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.WitnessSeat.Answer;
 import dev.weft.cluster.rpc.Address;
 import java.util.List;
 import java.util.Map;
@@ -145,24 +147,27 @@ final class RejoinRule {
      * The bound's term is one that nobody has reached. It holds only once the witnesses have promised that term, and their
      * answers to that have given a bound too.
      *
-     * @param witnessed the answers of the witnesses in {@link #panelsToHear}, which must not be empty
+     * @param heard the answers of the witnesses in {@link #panelsToHear}, which must not be empty
      */
-    static Verdict decideByWitnesses(ReplicaStatus self, List<ReplicaStatus> answers, Map<Seat, Witnessed> witnessed) {
+    static Verdict decideByWitnesses(ReplicaStatus self, List<ReplicaStatus> answers, Map<Seat, Answer> heard) {
         List<ReplicaStatus> all =
                 Stream.concat(Stream.of(self), answers.stream()).toList();
         LogPosition last =
                 all.stream().map(ReplicaStatus::last).max(naturalOrder()).orElseThrow();
         long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
-        List<Panel> panels = panelsToHear(self, answers);
-        if (!panels.stream().allMatch(panel -> panel.hasMajority(witnessed::containsKey))) {
-            return new Wait("a gateway is absent, and so are most of the workers that witness the commits meanwhile");
-        }
-        if (witnessed.values().stream()
+        List<Witnessed> witnessed =
+                heard.values().stream().map(Answer::witnessed).toList();
+        if (witnessed.stream()
                 .anyMatch(one -> !last.reaches(one.last().position()) || Lineage.startOf(one.term()) > term)) {
             return new Wait("workers have witnessed a change that only an absent gateway has");
         }
-        long promised =
-                witnessed.values().stream().mapToLong(Witnessed::term).max().orElseThrow();
+        // A witness that has restarted may be on an old disk, as we may.
+        Set<Seat> current = Maps.filterValues(heard, Answer::current).keySet();
+        if (!panelsToHear(self, answers).stream().allMatch(panel -> panel.hasMajority(current::contains))) {
+            return new Wait(
+                    "a gateway is absent, and most of the workers that witness the commits meanwhile are absent or have restarted");
+        }
+        long promised = witnessed.stream().mapToLong(Witnessed::term).max().orElseThrow();
         return new Bound(Math.max(term, promised) + 1, last, true);
     }
 }

@@ -12,8 +12,10 @@ import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -41,6 +43,7 @@ final class Rejoiner {
     /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
     private final Lock stepping = new ReentrantLock(true);
 
+    private final Map<Panel.Seat, WitnessSeat.Answer> witnesses = new HashMap<>();
     private boolean witnessesHavePromised;
     private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
     private volatile String reason = "it has only just started";
@@ -159,14 +162,19 @@ final class Rejoiner {
         if (seats.isEmpty()) {
             return Optional.empty();
         }
-        Verdict verdict =
-                RejoinRule.decideByWitnesses(self, answers, replica.witnesses().promises(seats, 0));
+        Verdict verdict = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, 0));
         if (verdict instanceof Bound bound && !witnessesHavePromised) {
-            Verdict afterwards = RejoinRule.decideByWitnesses(
-                    self, answers, replica.witnesses().promises(seats, bound.term()));
+            Verdict afterwards = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, bound.term()));
             witnessesHavePromised = afterwards instanceof Bound;
             return Optional.of(witnessesHavePromised ? bound : afterwards);
         }
         return Optional.of(verdict);
+    }
+
+    /** What a witness has said still stands against us once it is silent, but no longer counts for us. */
+    private Map<Panel.Seat, WitnessSeat.Answer> askWitnesses(Set<Panel.Seat> seats, long term) {
+        witnesses.replaceAll((_, earlier) -> new WitnessSeat.Answer(earlier.witnessed(), false));
+        witnesses.putAll(replica.witnesses().promises(seats, term));
+        return witnesses;
     }
 }

@@ -19,14 +19,20 @@ import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's part in a {@link Panel}: it keeps what it has {@link Witnessed} in a file, which it syncs before it answers. */
+/**
+ * A worker's part in a {@link Panel}: it keeps what it has {@link Witnessed} in a file, which it syncs before it answers. That
+ * file may be an old copy, so after each start the witness is not <i>current</i> until a leader has caught it up.
+ */
 public final class WitnessSeat {
-    /** Shows that the worker can write, and returns its token. */
-    static final Endpoint<Void, Long> ENROL = new Endpoint<>("witness.enrol", Void.class, Long.class);
+    /** Shows that the worker can write. */
+    static final Endpoint<Void, Enrolment> ENROL = new Endpoint<>("witness.enrol", Void.class, Enrolment.class);
+
+    /** Tells whether the witness is current afterwards. */
+    static final Endpoint<CatchingUp, Boolean> CATCH_UP =
+            new Endpoint<>("witness.catch-up", CatchingUp.class, Boolean.class);
 
     /** Returns what the witness remembered before. A promise of term 0 only looks. */
-    static final Endpoint<Promise, Witnessed> PROMISE =
-            new Endpoint<>("witness.promise", Promise.class, Witnessed.class);
+    static final Endpoint<Promise, Answer> PROMISE = new Endpoint<>("witness.promise", Promise.class, Answer.class);
 
     /** Returns what the witness remembers afterwards. */
     static final Endpoint<Showing, Witnessed> RECORD = new Endpoint<>("witness.record", Showing.class, Witnessed.class);
@@ -34,6 +40,14 @@ public final class WitnessSeat {
     private static final byte FORMAT = 1;
     private static final int BYTES = 1 + 5 * Long.BYTES + Integer.BYTES;
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** @param start names this start of the worker */
+    record Enrolment(long token, long start, Answer state) {}
+
+    /** @param showing a confirmed entry, which is no older than any that its leader had when it heard of this start */
+    record CatchingUp(long start, Showing showing) {}
+
+    record Answer(Witnessed witnessed, boolean current) {}
 
     record Promise(long token, long term) {}
 
@@ -43,6 +57,8 @@ public final class WitnessSeat {
 
     private final Path file;
     private final Supplier<String> owner;
+    private final long start = RANDOM.nextLong();
+    private volatile boolean current;
 
     /** What is known to be on the disk. It is null until the file has been read. */
     private volatile @Nullable Memory saved;
@@ -55,14 +71,26 @@ public final class WitnessSeat {
 
     public void serve(Rpc rpc) {
         rpc.handle(ENROL, _ -> enrol());
-        rpc.handle(PROMISE, promise -> promise.term == 0 ? recall(promise.token) : promise(promise));
+        rpc.handle(CATCH_UP, this::catchUp);
+        rpc.handle(PROMISE, promise -> {
+            boolean wasCurrent = current;
+            return new Answer(promise.term == 0 ? recall(promise.token) : promise(promise), wasCurrent);
+        });
         rpc.handle(RECORD, this::record);
     }
 
-    synchronized long enrol() throws IOException {
+    synchronized Enrolment enrol() throws IOException {
         Memory memory = load().orElseGet(() -> new Memory(RANDOM.nextLong(), Witnessed.NOTHING));
         save(memory);
-        return memory.token;
+        return new Enrolment(memory.token, start, new Answer(memory.witnessed, current));
+    }
+
+    synchronized boolean catchUp(CatchingUp catchingUp) throws IOException {
+        if (catchingUp.start == start
+                && record(catchingUp.showing).last().position().reaches(catchingUp.showing.entry.position())) {
+            current = true;
+        }
+        return current;
     }
 
     synchronized Witnessed promise(Promise promise) throws IOException {

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.raft.WitnessSeat.CatchingUp;
 import dev.weft.cluster.raft.WitnessSeat.Promise;
 import dev.weft.cluster.raft.WitnessSeat.Showing;
 import java.io.IOException;
@@ -23,7 +24,7 @@ final class WitnessSeatTest {
     void witness(@TempDir Path directory) throws IOException {
         file = directory.resolve("witnessed");
         seat = new WitnessSeat(file, () -> "node");
-        token = seat.enrol();
+        token = seat.enrol().token();
         seat.record(new Showing(token, EntryId.NONE, SHOWN));
     }
 
@@ -31,9 +32,19 @@ final class WitnessSeatTest {
     void whatWasWitnessedAndPromisedOutlastsARestart() throws IOException {
         seat.promise(new Promise(token, 5));
         WitnessSeat restarted = new WitnessSeat(file, () -> "node");
-        assertThat(restarted.enrol()).isEqualTo(token);
+        assertThat(restarted.enrol().token()).isEqualTo(token);
         assertThat(restarted.record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78))))
                 .isEqualTo(new Witnessed(5, SHOWN));
+    }
+
+    @Test
+    void aRestartedWitnessIsCurrentOnlyOnceALeaderThatKnowsOfThisStartHasCaughtItUp() throws IOException {
+        Showing commit = new Showing(token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
+        long earlierStart = seat.enrol().start();
+        WitnessSeat restarted = new WitnessSeat(file, () -> "node");
+        assertThat(restarted.catchUp(new CatchingUp(earlierStart, commit))).isFalse();
+        assertThat(restarted.catchUp(new CatchingUp(restarted.enrol().start(), commit)))
+                .isTrue();
     }
 
     @Test
@@ -56,7 +67,7 @@ final class WitnessSeatTest {
     }
 
     private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
-        assertThat(restarted.enrol()).isNotEqualTo(token);
+        assertThat(restarted.enrol().token()).isNotEqualTo(token);
         assertThatThrownBy(() -> restarted.promise(new Promise(token, 5))).hasMessageContaining("has lost");
     }
 

@@ -3,11 +3,8 @@ package dev.weft.cluster.raft;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
-import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -41,12 +38,9 @@ final class ModelCandidate {
             Set<Address> forked = round.purpose == Purpose.ELECTION
                     ? Maps.filterValues(round.votes, memory.log::forksFrom).keySet()
                     : Set.of();
-            Map<Seat, Witnessed> heard = new HashMap<>(round.witnessed);
-            if (self.plants(Plant.FORKED_CANDIDATE_DROPS_WHAT_WAS_WITNESSED)) {
-                quorum.seats().forEach(seat -> heard.put(seat, Witnessed.NOTHING));
-            }
             if (!self.plants(Plant.FORKED_CANDIDATE_KEEPS_ITS_LOG)) {
-                quorum.disownedAfter(memory.log, memory.commit, forked, heard).ifPresent(self::stopAsForgetful);
+                quorum.disownedAfter(memory.log, memory.commit, forked, round.witnessed)
+                        .ifPresent(self::stopAsForgetful);
             }
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {

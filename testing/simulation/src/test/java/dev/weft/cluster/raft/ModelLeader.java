@@ -209,12 +209,21 @@ final class ModelLeader {
         } else if (self.poll(current.get(), self.quorum(Plant.MAJORITY_READS), 0, this::heard)
                 && (memory.commit >= current.get().readIndex || self.plants(Plant.READS_AT_THE_LEADERS_COMMIT))) {
             self.world.read(self, memory.commit, current.get().confirmedAtStart);
+            for (ModelWorker worker : self.world.workers) {
+                if (memory.commit >= current.get().lastAtStart && worker.runs() && worker.side == self.side) {
+                    worker.catchUp(
+                            current.get().worldTime,
+                            memory.log.entryAt(memory.commit).orElseThrow());
+                }
+            }
             memory.round = Optional.empty();
         }
     }
 
     private void beginRead() {
         Round started = self.begin(Purpose.READ);
+        started.lastAtStart = self.memory.log.last().index();
+        started.worldTime = self.world.now;
         started.readIndex = self.memory.commit;
         started.confirmedAtStart = self.world.confirmed.size() - 1L;
         for (ModelGateway other : self.others()) {

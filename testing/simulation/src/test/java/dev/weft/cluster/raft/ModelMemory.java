@@ -59,11 +59,14 @@ final class ModelMemory {
         final Map<Address, EntryId> votes = new HashMap<>();
         final Map<Seat, Word> words = new HashMap<>();
         final Map<Seat, Witnessed> witnessed = new HashMap<>();
+        final Set<Seat> current = new HashSet<>();
         final List<ReplicaStatus> statuses = new ArrayList<>();
         long witnessesAskedAt = -1;
         long promisedTerm;
         long readIndex;
         long confirmedAtStart;
+        long lastAtStart;
+        long worldTime;
 
         Round(long number, Purpose purpose, long startedAt) {
             this.number = number;
@@ -83,6 +86,9 @@ final class ModelMemory {
             copy.promisedTerm = promisedTerm;
             copy.readIndex = readIndex;
             copy.confirmedAtStart = confirmedAtStart;
+            copy.lastAtStart = lastAtStart;
+            copy.worldTime = worldTime;
+            copy.current.addAll(current);
             return copy;
         }
     }

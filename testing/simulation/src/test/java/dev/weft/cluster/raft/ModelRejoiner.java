@@ -1,10 +1,13 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.RejoinRule.Bound;
+import dev.weft.cluster.raft.WitnessSeat.Answer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The questions of a {@link ModelGateway} that has restarted, as in {@link Rejoiner}. */
@@ -62,18 +65,26 @@ final class ModelRejoiner {
             ModelWorker worker = self.world.worker(seat);
             if (self.plants(Plant.REJOINS_WITHOUT_HEARING_WITNESSES)) {
                 started.witnessed.put(seat, Witnessed.NOTHING);
+                started.current.add(seat);
             } else {
                 self.ask(
                         started,
                         worker,
-                        () -> worker.promise(seat, term),
-                        (round, said) -> round.witnessed.put(seat, said));
+                        () -> worker.promise(seat, term).map(said -> new Answer(said, worker.current)),
+                        (round, said) -> {
+                            round.witnessed.put(seat, said.witnessed());
+                            if (said.current()) {
+                                round.current.add(seat);
+                            }
+                        });
             }
         }
     }
 
     private void heardWitnesses(Round round, ReplicaStatus own, List<ReplicaStatus> answers) {
-        if (RejoinRule.decideByWitnesses(own, answers, round.witnessed) instanceof Bound bound) {
+        Map<Seat, Answer> heard =
+                Maps.transformEntries(round.witnessed, (seat, said) -> new Answer(said, round.current.contains(seat)));
+        if (RejoinRule.decideByWitnesses(own, answers, heard) instanceof Bound bound) {
             if (round.promisedTerm > 0) {
                 self.memory.witnessesHavePromised = true;
                 learn(new Bound(round.promisedTerm, bound.last(), true), "rejoined by witnesses");

@@ -10,6 +10,10 @@ final class ModelWorker extends ModelNode {
     private final Plant plant;
     private long token = 1;
     private Witnessed witnessed = Witnessed.NOTHING;
+    private Witnessed copied = Witnessed.NOTHING;
+    private long copiedToken = token;
+    private long startedAt;
+    boolean current = true;
     boolean draining;
 
     ModelWorker(String name, Plant plant) {
@@ -25,6 +29,29 @@ final class ModelWorker extends ModelNode {
 
     Seat seat() {
         return new Seat(address.host(), address, token);
+    }
+
+    EntryId lastSeen() {
+        return witnessed.last();
+    }
+
+    void copyDisk() {
+        copied = witnessed;
+        copiedToken = token;
+    }
+
+    void restartOnTheCopy(long now) {
+        witnessed = copiedToken == token ? copied : witnessed;
+        current = plant == Plant.RESTARTED_WITNESS_VOUCHES;
+        startedAt = now;
+    }
+
+    /** @param heardAt when the leader began to make sure of the entry */
+    void catchUp(long heardAt, EntryId confirmed) {
+        if (!current && startedAt < heardAt) {
+            witnessed = witnessed.record(witnessed.last(), confirmed);
+            current = witnessed.last().position().reaches(confirmed.position());
+        }
     }
 
     void loseDisk() {

@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -82,6 +84,12 @@ final class ModelWorld {
             }
         }
         gateways.forEach(ModelGateway::tick);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        for (long end = now + 10_000; !condition.getAsBoolean(); tick()) {
+            checkState(now < end, "The model never gets there");
+        }
     }
 
     /** A call whose handler may give no answer. Either message may be lost or late, and so pass others. */

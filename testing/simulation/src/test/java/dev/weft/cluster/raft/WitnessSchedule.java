@@ -25,6 +25,8 @@ final class WitnessSchedule {
     /** An assumption that a schedule breaks, to show that it is needed. */
     enum Breach {
         NONE,
+        /** Harmless while no gateway is resumed, and none is in such a schedule. */
+        WITNESSES_ARE_PUT_BACK_TOO,
         RESUMED_WITHOUT_A_BINDING_PANEL,
         MOST_GATEWAYS_FORGET
     }
@@ -185,12 +187,19 @@ final class WitnessSchedule {
         }
     }
 
-    /** Two branches of a resumed leader may stop the catalog if a witness has lost its disk too, or two gateways forgot at once. */
+    /** Two branches of a resumed leader may stop the catalog if the witnesses are split or one has lost its disk, or if two gateways forgot at once. */
     private boolean mayStop() {
         boolean forked = !all(one -> all(other -> !one.memory.log.forksFrom(other.memory.log.lastEntry())));
         boolean witnessesRemember = all(one -> new Quorum(world.voters, one.panels())
                 .seats().stream().allMatch(seat -> world.worker(seat).seat().equals(seat)));
-        return forked && (!witnessesRemember || lapses.size() > 1);
+        return forked && (!witnessesRemember || lapses.size() > 1 || !all(this::witnessesAgreeOn));
+    }
+
+    private boolean witnessesAgreeOn(ModelGateway gateway) {
+        ModelLog log = gateway.memory.log;
+        List<EntryId> seen = world.workers.stream().map(ModelWorker::lastSeen).toList();
+        return seen.stream().noneMatch(log::forksFrom)
+                || seen.stream().noneMatch(entry -> entry.index() > gateway.memory.commit && log.holds(entry));
     }
 
     private void awaitService(String when) {
@@ -269,7 +278,9 @@ final class WitnessSchedule {
         }
     }
 
-    private void forget(ModelGateway gateway, Fault fault) {
+    private void forget(ModelGateway gateway, Fault drawn) {
+        boolean withWitnesses = breach == Breach.WITNESSES_ARE_PUT_BACK_TOO;
+        Fault fault = withWitnesses && drawn == Fault.RESUME ? Fault.OLD_DISK : drawn;
         List<ModelMemory> taken = snapshots.get(gateway);
         boolean minority = lapses.containsKey(gateway) || lapses.size() < world.gateways.size() / 2;
         // Every gateway has heard of a panel that binds, and none that does not has been named since.
@@ -289,6 +300,11 @@ final class WitnessSchedule {
                 gateway,
                 new Lapse(term, world.nextNumber()),
                 (before, now) -> new Lapse(Math.max(before.term, now.term), now.change));
+        if (withWitnesses) {
+            world.workers.stream()
+                    .filter(_ -> random.nextInt(4) > 0)
+                    .forEach(worker -> worker.restartOnTheCopy(world.now));
+        }
         ModelMemory old = random.nextBoolean() ? taken.getLast() : pick(taken);
         switch (fault) {
             case RESUME -> start(gateway, old.copy(), old.leads ? "resumed as a leader" : "resumed");
@@ -309,6 +325,7 @@ final class WitnessSchedule {
     private void takeSnapshot(ModelGateway gateway) {
         List<ModelMemory> taken = snapshots.get(gateway);
         taken.add(gateway.memory.copy());
+        world.workers.forEach(ModelWorker::copyDisk);
         if (taken.size() > SNAPSHOTS_KEPT) {
             taken.remove(random.nextInt(SNAPSHOTS_KEPT));
         }

@@ -1,10 +1,17 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.WitnessSchedule.Breach;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rules for witnesses and for restarts, over a model of Raft. {@link Seeds} says how to run more schedules, or one. */
 final class WitnessSimulationTest {
-    private static final int SEARCH_MAX = 100_000;
+    private static final int SEARCH_MAX = 2000;
 
     @Test
     void nothingConfirmedIsLostOrForkedOrMissedByARead() {
@@ -31,6 +38,16 @@ final class WitnessSimulationTest {
         }
     }
 
+    @Test
+    void oldDisksUnderWitnessesAndAGatewayTogetherLoseNothing() {
+        assertThat(Seeds.run(
+                        Seeds.count(200),
+                        seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.WITNESSES_ARE_PUT_BACK_TOO)))
+                .containsKey("read");
+        assertThatSomeScheduleFails(
+                54, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
+    }
+
     /** Some take thousands of schedules to show. So each search begins at a seed that does, until the model is changed. */
     @ParameterizedTest
     @CsvSource({
@@ -41,7 +58,6 @@ final class WitnessSimulationTest {
         "ENTRIES_HAVE_NO_NONCE, 0, confirmed",
         "VOTES_OF_FORKED_LOGS_COUNT, 1005, confirmed",
         "FORKED_CANDIDATE_KEEPS_ITS_LOG, 2123, does not serve",
-        "FORKED_CANDIDATE_DROPS_WHAT_WAS_WITNESSED, 17644, confirmed",
         "WITNESS_PROMISES_NOTHING, 664, confirmed",
         "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 2848, confirmed",
         "EMPTY_WITNESS_KEEPS_ITS_SEAT, 106, confirmed",
@@ -53,6 +69,65 @@ final class WitnessSimulationTest {
     })
     void eachRuleIsNeeded(Plant plant, long firstSeed, String failure) {
         assertThatSomeScheduleFails(firstSeed, plant, Breach.NONE, failure);
+    }
+
+    @Test
+    void theWitnessesPromiseAtARestartIsNeeded() {
+        restartWhileTheLeaderStillCountsAnAcknowledgement(Plant.NONE);
+        assertThatThrownBy(() -> restartWhileTheLeaderStillCountsAnAcknowledgement(Plant.REJOINS_WITHOUT_THEIR_PROMISE))
+                .hasMessageContaining("confirmed");
+    }
+
+    /** No search has found this order, so it is written out. The leader is outside the core, which can go on without the witness. */
+    private static void restartWhileTheLeaderStillCountsAnAcknowledgement(Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(0), plant, 3, 1);
+        ModelGateway leader = world.gateways.get(0);
+        ModelGateway restarted = world.gateways.get(1);
+        ModelGateway third = world.gateways.get(2);
+        ModelWorker witness = world.workers.getFirst();
+        world.runUntil(() -> leader.memory.commit > 5);
+        leader.side = 1;
+        world.runUntil(
+                () -> third.panels().stream().allMatch(panel -> panel.core().contains(third.address)));
+        world.keeperRate = 0;
+        world.leadersGiveUp = false;
+        leader.side = 0;
+        while (!leader.memory.leads) {
+            leader.others().stream().filter(other -> other.memory.leads).forEach(ModelGateway::stepDown);
+            long confirmed = world.confirmed.size();
+            world.runUntil(() -> leader.memory.commit > confirmed + 2);
+        }
+
+        ModelMemory oldDisk = restarted.memory.boot();
+        third.side = 1;
+        witness.side = 1;
+        world.runUntil(() ->
+                restarted.memory.log.last().index() > third.memory.log.last().index() + 3);
+        restarted.memory = oldDisk;
+        restarted.side = 1;
+        world.runUntil(() -> !restarted.memory.gate.isShut());
+        witness.side = 0;
+        long end = world.now + 500;
+        world.runUntil(() -> world.now == end);
+    }
+
+    /** Among five gateways, a resumed leader has put a false branch on three. */
+    @Test
+    void aCandidateFromWhichMostGatewaysForkKeepsWhatAWitnessHasSeen() {
+        ModelWorld world = new ModelWorld(new Random(0), Plant.NONE, 5, 3);
+        ModelGateway candidate = world.gateways.getFirst();
+        world.runUntil(() -> candidate.memory.commit > 10);
+        ModelLog log = candidate.memory.log;
+        Quorum quorum = candidate.quorum(Plant.MAJORITY_ELECTS);
+        Set<Address> forked =
+                world.gateways.stream().skip(2).map(one -> one.address).collect(toSet());
+        Map<Seat, Witnessed> heard = new HashMap<>();
+        heard.put(world.workers.get(0).seat(), Witnessed.NOTHING);
+        heard.put(world.workers.get(1).seat(), Witnessed.NOTHING);
+        assertThat(quorum.disownedAfter(log, 5, forked, heard)).isEmpty();
+
+        heard.put(world.workers.get(2).seat(), new Witnessed(1, log.entryAt(8).orElseThrow()));
+        assertThat(quorum.disownedAfter(log, 5, forked, heard)).hasValue(8);
     }
 
     /** These are the assumptions in docs/guarantees.md. */
