@@ -148,7 +148,7 @@ final class StoreMaintenanceTest {
 
     /** As {@code weft backup} begins and ends, but with no hurry in between. */
     private String callBackups(String method, String path) throws Exception {
-        var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v2" + path))
+        var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v3" + path))
                 .header("X-Trino-User", "test")
                 .method(method, BodyPublishers.noBody());
         try (var http = HttpClient.newHttpClient()) {
