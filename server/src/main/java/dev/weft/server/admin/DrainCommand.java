@@ -2,6 +2,7 @@ package dev.weft.server.admin;
 
 import static dev.weft.server.cli.Quoting.literal;
 
+import dev.weft.cluster.base.Deadline;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "drain", description = "Copies a node's files to other nodes, then removes it from the cluster.")
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** Until the store has planned its moves, every group seems to wait for another machine. */
+    private static final Duration PLANNING_TIME = Duration.ofSeconds(6);
 
     /** Each query says what the drain of a node waits for, if anything. */
     private static final List<String> OBSTACLES =
@@ -87,11 +91,12 @@ public final class DrainCommand implements Callable<Integer> {
     private void awaitRemoval(Statement statement) throws SQLException, InterruptedException {
         String query = "SELECT state FROM weft.system.nodes WHERE node_id = " + literal(id);
         Set<String> told = new HashSet<>();
+        Deadline firstPlans = Deadline.after(PLANNING_TIME);
         for (String state; (state = firstValue(statement, query)) != null; Thread.sleep(POLL_INTERVAL)) {
             if (!state.equals("draining")) {
                 throw new CommandException("the drain of " + node + " was cancelled");
             }
-            for (String obstacle : OBSTACLES) {
+            for (String obstacle : firstPlans.passed() ? OBSTACLES : List.<String>of()) {
                 String waitsFor = firstValue(statement, obstacle.formatted(literal(id)));
                 if (waitsFor != null && told.add(waitsFor)) {
                     System.err.println("The drain waits for " + waitsFor + ".");

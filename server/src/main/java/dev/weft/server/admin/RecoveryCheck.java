@@ -1,6 +1,8 @@
 package dev.weft.server.admin;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -10,10 +12,9 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.FileRef;
 import dev.weft.store.node.FileSearch;
 import dev.weft.training.model.Models;
+import dev.weft.training.version.Versions;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What would lack files if a recovery went on from some catalog.
@@ -33,11 +34,11 @@ record RecoveryCheck(List<String> lacking, List<String> silentNodes) {
         search.seek(withFiles.stream().flatMap(entry -> rootsOf(entry).stream()).toList());
 
         // The versions of a table or a model are recorded as KIND/ID/NUMBER.
-        Map<String, Integer> lackingVersionsById = new HashMap<>();
+        ListMultimap<String, Entry> lackingVersionsById = ArrayListMultimap.create();
         for (Entry entry : withFiles) {
             List<String> path = Splitter.on('/').splitToList(entry.key());
             if (path.size() == 3 && !search.foundAll(rootsOf(entry))) {
-                lackingVersionsById.merge(path.get(1), 1, Integer::sum);
+                lackingVersionsById.put(path.get(1), entry);
             }
         }
         List<String> lacking = new ArrayList<>();
@@ -47,12 +48,20 @@ record RecoveryCheck(List<String> lacking, List<String> silentNodes) {
                 String name = table
                         ? "table " + Tables.nameOf(entry.key())
                         : "model " + entry.key().substring(Models.PREFIX.length());
-                int versions = lackingVersionsById.getOrDefault(
-                        Json.read(entry.json(), Identified.class).id(), 0);
+                String id = Json.read(entry.json(), Identified.class).id();
+                List<Entry> versions = lackingVersionsById.get(id);
                 if (!search.foundAll(rootsOf(entry))) {
                     lacking.add(name);
-                } else if (versions > 0) {
-                    lacking.add("%s, in %d of its %sversions".formatted(name, versions, table ? "earlier " : ""));
+                } else if (!versions.isEmpty()) {
+                    boolean latest = catalog.last(Versions.PREFIX + id + "/")
+                            .filter(versions::contains)
+                            .isPresent();
+                    lacking.add("%s, in %d of its %sversions%s"
+                            .formatted(
+                                    name,
+                                    versions.size(),
+                                    table ? "earlier " : "",
+                                    latest ? ", including the latest" : ""));
                 }
             }
         }

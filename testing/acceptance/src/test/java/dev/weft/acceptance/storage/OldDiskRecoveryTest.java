@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** All that is left of the catalog is a copy of one gateway's disk, from before two tables were dropped and collected. */
 final class OldDiskRecoveryTest extends RecoverableCluster {
     private static final String KEPT = "table/main/kept";
+    private static final String LATEST_VERSION = "version/its-id/2";
     private static final String GIVEN_UP = "table/main/given_up";
 
     @Override
@@ -36,9 +37,15 @@ final class OldDiskRecoveryTest extends RecoverableCluster {
     void theFileThatTheRecoveredCatalogNamesIsStillThereOrTheOperatorIsAsked() throws IOException {
         FileRef kept = createTable(KEPT);
         FileRef givenUp = createTable(GIVEN_UP);
+        catalog()
+                .update(snapshot -> Transaction.on(snapshot)
+                        .put("model/m", Map.of("id", "its-id"))
+                        .put("version/its-id/1", "", FileRef.names(List.of(kept)))
+                        .put(LATEST_VERSION, "", FileRef.names(List.of(givenUp)))
+                        .build());
         await(
                 "the third gateway",
-                () -> node(2).cluster().catalog().snapshot().get(GIVEN_UP).isPresent());
+                () -> node(2).cluster().catalog().snapshot().get(LATEST_VERSION).isPresent());
         stop(2);
         Path oldDisk = backUp(2);
         launch(2);
@@ -48,6 +55,7 @@ final class OldDiskRecoveryTest extends RecoverableCluster {
                     .update(snapshot -> Transaction.on(snapshot)
                             .delete(KEPT)
                             .delete(GIVEN_UP)
+                            .deleteUnder("version/")
                             .build());
             IntStream.range(0, 3).forEach(this::maintain);
             return isGone(kept) && isGone(givenUp);
@@ -70,7 +78,9 @@ final class OldDiskRecoveryTest extends RecoverableCluster {
 
         Command unanswered = Distribution.weft("recover", gatewaysOption());
         assertThat(unanswered.out())
-                .contains("would lack files:\n  table main.given_up\n", "Go on?")
+                .contains(
+                        "would lack files:\n  model m, in 1 of its versions, including the latest\n  table main.given_up\n",
+                        "Go on?")
                 .doesNotContain("main.kept");
         assertThat(unanswered.err()).startsWith("weft: nothing was recovered").contains("--yes");
         assertThat(unanswered.exitCode()).isOne();

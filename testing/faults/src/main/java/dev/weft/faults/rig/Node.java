@@ -72,6 +72,8 @@ public final class Node {
         try {
             var builder = new ProcessBuilder(command);
             builder.environment().putAll(environment);
+            // A kept file can still be read, and so would hide that it was collected too soon.
+            builder.environment().putIfAbsent("WEFT_RETENTION", "0s");
             // Otherwise each of the JVMs would size its thread pools for the whole machine.
             builder.environment()
                     .merge(

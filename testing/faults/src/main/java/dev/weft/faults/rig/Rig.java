@@ -76,7 +76,8 @@ public final class Rig implements AutoCloseable {
 
     /** Runs {@code weft recover}. It may fail because too few gateways answer or none is waiting, and for nothing else. */
     public void recoverCatalog() {
-        List<String> words = new ArrayList<>(List.of("recover", "--gateways=" + gateways, "--secret-file=" + secret));
+        List<String> words =
+                new ArrayList<>(List.of("recover", "--yes", "--gateways=" + gateways, "--secret-file=" + secret));
         if (blueprint.guarded()) {
             words.add("--encrypt");
         }
