@@ -91,6 +91,9 @@ after something has happened. It found two faults within 2,000 schedules:
 as by a rack's snapshot, and the witnesses vouched for the gateway. We had written that down as an assumption, but before witnesses the same
 gateway would have waited. Now a witness that has started counts for a restart only once a leader has caught it up.
 
+The same reader found, by reading, an order among five gateways and one witness in which a leader of the core counted an acknowledgement
+that a restarted member had forgotten. Now all of the core must answer at a restart. So a search of this size leaves faults unfound.
+
 With the first two mended, 70,000 schedules lost, forked and misread nothing. They held 126,000 resumes, of which 32,000 were of a leader. In 70
 the catalog stayed stopped after the faults. Each had two branches of a resumed leader, and also witnesses that were split or had lost a disk,
 or a second gateway that had forgotten. (In one, seed 57273, a few witnesses had merely seen more than the rest. The referee does not excuse

@@ -107,11 +107,11 @@ final class Ballot {
         if (kept.isPresent()) {
             replica.stopAsForgetful(kept.getAsLong());
         } else if (!knowingMore.isEmpty()) {
-            replica.holdUp().byKnowledgeOf(knowingMore);
+            replica.holdUp().byKnowledgeOf(knowingMore, poll.absentGateways());
         } else if (!forkedGateways.isEmpty()) {
             replica.holdUp().byForkWith(forkedGateways);
         } else {
-            poll.silentWitnesses().ifPresent(replica.holdUp()::bySilenceOf);
+            poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
         }
     }
 }

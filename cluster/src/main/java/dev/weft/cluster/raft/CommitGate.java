@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.raft.Panel.Seat;
@@ -152,11 +153,14 @@ final class CommitGate {
                 replica.witnesses().threads().execute(() -> show(seat, known.last(), entry));
             }
         }
-        boolean heldUp = pending != null && pending.heldUpFrom.passed();
-        if (heldUp && !knowingMore.isEmpty()) {
-            replica.holdUp().byKnowledgeOf(knowingMore);
-        } else if (heldUp && !failing.isEmpty()) {
-            replica.holdUp().bySilenceOf(failing);
+        if (pending != null && pending.heldUpFrom.passed()) {
+            Set<Address> behind =
+                    Sets.filter(quorum.voters().all(), one -> synced.getOrDefault(one, -1L) < entry.index());
+            if (!knowingMore.isEmpty()) {
+                replica.holdUp().byKnowledgeOf(knowingMore, behind);
+            } else if (!failing.isEmpty()) {
+                replica.holdUp().bySilenceOf(failing, behind);
+            }
         }
     }
 

@@ -2,8 +2,10 @@ package dev.weft.cluster.raft;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.WaitLogger;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
@@ -16,39 +18,41 @@ final class HoldUp {
     /** Longer than the time between two elections in which the same gateway stands. */
     private static final Duration LASTS = Duration.ofSeconds(15);
 
+    private static final String ADVICE =
+            ". Bring back what is absent, or give up what only that has with 'weft recover'";
+
     private WaitLogger waitLogger = new WaitLogger();
     private Optional<String> reason = Optional.empty();
     private Deadline lapses = Deadline.after(Duration.ZERO);
 
-    void bySilenceOf(Collection<Seat> witnesses) {
-        note(
-                "a gateway is absent, and so are the workers at %s, which witness the commits meanwhile. Bring back those workers or the gateway"
-                        .formatted(names(witnesses.stream().map(Seat::address))));
+    void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
+        note("the gateway at %s is absent, and so are the workers at %s, which witness the commits meanwhile"
+                .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
-    void byKnowledgeOf(Collection<Seat> witnesses) {
+    void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
         note(
-                "the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back. Bring back the absent gateway"
-                        .formatted(names(witnesses.stream().map(Seat::address))));
+                "the gateway at %s is absent, and the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back"
+                        .formatted(
+                                names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
     void byForkWith(Collection<Address> gateways) {
-        note(
-                "the log at %s has parted from this gateway's, so a leader was resumed from a snapshot. Bring back the absent gateway"
-                        .formatted(names(gateways.stream())));
+        note("the log at %s has parted from this gateway's, so a leader was resumed from a snapshot"
+                .formatted(names(gateways.stream())));
     }
 
-    private static String names(Stream<Address> addresses) {
-        return addresses.map(Address::toString).sorted().collect(joining(", "));
+    static String names(Stream<Address> addresses) {
+        return addresses.map(Address::toString).distinct().sorted().collect(joining(", "));
     }
 
     private synchronized void note(String why) {
         if (reason().isEmpty()) {
             waitLogger = new WaitLogger();
         }
-        reason = Optional.of(why + ", or give up what only that gateway has with 'weft recover'");
+        reason = Optional.of(why);
         lapses = Deadline.after(LASTS);
-        waitLogger.waiting("The catalog waits, because " + reason.get());
+        waitLogger.waiting("The catalog waits, because " + why + ADVICE);
     }
 
     /** A quorum was met after all. */
@@ -59,5 +63,10 @@ final class HoldUp {
     /** Continues a sentence after "because". */
     synchronized Optional<String> reason() {
         return reason.filter(_ -> !lapses.passed());
+    }
+
+    /** The error for a client, if there is a reason. */
+    Optional<ClusterException> failure() {
+        return reason().map(why -> new GatewayNotAnswering(why + ADVICE));
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.raft.Panel.Seat;
@@ -111,5 +112,10 @@ final class Poll {
         Set<Seat> silent = new HashSet<>(words.keySet());
         silent.removeIf(seat -> words.get(seat) != Word.SILENT);
         return silent.isEmpty() ? Optional.empty() : Optional.of(silent);
+    }
+
+    /** The gateways that have not given their support. */
+    synchronized Set<Address> absentGateways() {
+        return Set.copyOf(Sets.difference(quorum.voters().all(), supporting));
     }
 }

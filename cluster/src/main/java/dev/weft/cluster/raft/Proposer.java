@@ -9,7 +9,6 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.CatalogRetries;
-import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
@@ -78,10 +77,7 @@ final class Proposer {
                 throw Indivisible.cutShortBy(error);
             }
             if (e.getCause() instanceof TimeoutException && replica.isLeader()) {
-                throw replica.holdUp()
-                        .reason()
-                        .<ClusterException>map(GatewayNotAnswering::new)
-                        .orElseGet(StillWriting::new);
+                throw replica.holdUp().failure().orElseGet(StillWriting::new);
             }
             submitted.remove(id);
             throw e;

@@ -52,7 +52,7 @@ final class ReadIndex {
                 }
             }
             if (!poll.await(Deadline.after(Leadership.TIMEOUT))) {
-                poll.silentWitnesses().ifPresent(replica.holdUp()::bySilenceOf);
+                poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
                 throw replica.failure("No majority confirms that this gateway leads");
             }
             if (!answersCount.getAsBoolean() || !replica.leadsIn(term)) {

@@ -134,7 +134,13 @@ final class RejoinRule {
         boolean vouched = sound.stream()
                 .filter(one -> !one.equals(self) && one.caughtUp() && !one.unvouched())
                 .anyMatch(one -> newest.panels().stream().allMatch(panel -> panel.answersFor(one.address())));
+        // A leader in the core needs no witness, so their promise would not keep it from counting our lost
+        // acknowledgement.
+        boolean coreIsHeard = newest.panels().stream()
+                .allMatch(panel ->
+                        sound.stream().map(ReplicaStatus::address).toList().containsAll(panel.core()));
         boolean possible = vouched
+                && coreIsHeard
                 && sound.contains(self)
                 && sound.size() > newest.voters().size() / 2
                 && all.stream()
@@ -163,9 +169,14 @@ final class RejoinRule {
         }
         // A witness that has restarted may be on an old disk, as we may.
         Set<Seat> current = Maps.filterValues(heard, Answer::current).keySet();
-        if (!panelsToHear(self, answers).stream().allMatch(panel -> panel.hasMajority(current::contains))) {
+        List<Panel> panels = panelsToHear(self, answers);
+        if (!panels.stream().allMatch(panel -> panel.hasMajority(current::contains))) {
             return new Wait(
-                    "a gateway is absent, and most of the workers that witness the commits meanwhile are absent or have restarted");
+                    "a gateway is absent, and the workers at %s, which witness the commits meanwhile, are absent or have restarted"
+                            .formatted(HoldUp.names(panels.stream()
+                                    .flatMap(panel -> panel.seats().stream())
+                                    .filter(seat -> !current.contains(seat))
+                                    .map(Seat::address))));
         }
         long promised = witnessed.stream().mapToLong(Witnessed::term).max().orElseThrow();
         return new Bound(Math.max(term, promised) + 1, last, true);

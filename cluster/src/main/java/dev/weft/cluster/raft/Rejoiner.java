@@ -128,11 +128,14 @@ final class Rejoiner {
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);
-        if (unforced instanceof Wait
+        if (unforced instanceof Wait(String absence)
                 && !patient
                 && !everyoneAnswered
                 && !replica.gate().isForced()) {
-            unforced = hearWitnesses(self, answers).orElse(unforced);
+            Verdict byWitnesses = hearWitnesses(self, answers).orElse(unforced);
+            unforced = byWitnesses instanceof Wait(String more) && !more.equals(absence)
+                    ? new Wait(absence + "; " + more)
+                    : byWitnesses;
         }
         Verdict verdict = unforced instanceof Bound || !forced ? unforced : RejoinRule.decide(self, answers, true);
         if (verdict instanceof Wait(String why)) {

@@ -3,7 +3,6 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
@@ -220,9 +219,7 @@ final class Replica implements AutoCloseable {
 
     /** The error for something that did not succeed, which names the witnesses if they are why. */
     ClusterException failure(String message) {
-        return holdUp.reason()
-                .<ClusterException>map(GatewayNotAnswering::new)
-                .orElseGet(() -> new ClusterException(message));
+        return holdUp.failure().orElseGet(() -> new ClusterException(message));
     }
 
     /** The promises of a replica that has closed. The result is empty if it did not know them, or is released from them. */

@@ -34,6 +34,19 @@ final class RejoinRuleTest {
                 .isEqualTo(new Wait("no majority of the gateways is working, and there is no answer from g5:80"));
     }
 
+    /** The first gateway may lead, and still count an acknowledgement that the second has forgotten. */
+    @Test
+    void aSingleWitnessHelpsOnlyIfAllOfTheCoreAnswer() {
+        Panel panel =
+                new Panel(3, Set.of(new Panel.Seat("w", gateway(9), 1)), Set.of(gateway(1), gateway(2), gateway(3)));
+        ReplicaStatus self = Status.ours(2, 3, 20).under(panel, false);
+        ReplicaStatus voucher = Status.ours(3, 3, 20).under(panel, true);
+        assertThat(RejoinRule.panelsToHear(self, List.of(voucher, follower(4, 3, 10))))
+                .isEmpty();
+        assertThat(RejoinRule.panelsToHear(self, List.of(voucher, follower(1, 3, 10))))
+                .containsExactly(panel);
+    }
+
     @Test
     void everyoneTogetherKnowsEveryCommit() {
         assertThat(decide(wiped(1), wiped(2), restarted(3, 2, 30), restarted(4, 3, 21), restarted(5, 3, 20)))
@@ -208,6 +221,26 @@ final class RejoinRuleTest {
 
         ReplicaStatus caughtUp(boolean leader) {
             return build(LogPosition.NONE, LogPosition.NONE, last, false, true, leader);
+        }
+
+        ReplicaStatus under(Panel panel, boolean caughtUp) {
+            LogPosition none = LogPosition.NONE;
+            return new ReplicaStatus(
+                    gateway(number),
+                    clusterId,
+                    FIVE,
+                    term,
+                    last,
+                    none,
+                    none,
+                    last,
+                    false,
+                    false,
+                    false,
+                    caughtUp,
+                    false,
+                    false,
+                    List.of(panel));
         }
 
         private ReplicaStatus build(

@@ -245,9 +245,8 @@ final class ModelGateway extends ModelNode {
         List<Panel> panels = panels();
         if (plants(Plant.REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE)) {
             panels = panels.stream()
-                    .map(panel -> panel.seats().isEmpty()
-                            ? panel
-                            : new Panel(panel.term(), panel.seats(), world.voters.all()))
+                    .map(panel ->
+                            panel.seats().isEmpty() ? panel : new Panel(panel.term(), panel.seats(), Set.of(address)))
                     .toList();
         }
         return new ReplicaStatus(
