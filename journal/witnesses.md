@@ -134,4 +134,19 @@ The counts below are from before the last rule, by which a forked voter counts o
 
 ## Measured
 
-@MEASURED@
+**These figures are poor.** Three gateways and three workers ran in one process, on one disk, on a machine with a load average near 100 on 32
+cores. Each is the median of 400 calls on the leader, in ms, one for each run. Runs of 19a2af73 and of this design took turns.
+
+| | 19a2af73 | With witnesses |
+|---|---|---|
+| A commit, all gateways present | 11.7, 5.1, 6.8 | 6.6, 11.4 |
+| A commit, one absent | 7.2, 5.1, 4.6 | 9.3, 12.3 |
+| A read, all present | 0.29, 0.40, 0.47 | 0.37, 0.62 |
+| A read, one absent | 0.37, 0.59, 0.23 | 1.3, 1.7 |
+| A read beside 16 writers, all present | 2.8, 1.2, 3.5 | 2.5, 3.6 |
+
+With a gateway absent, a commit takes about twice as long, since the witnesses sync after the majority has. With all present the noise is larger
+than any difference. There must be one, since a commit and a read now wait for the slower follower, and not for the faster. Gateways alone do not.
+
+At first a read waited for all that any follower had synced. Beside 16 writers it then took 4.5 and 9.7 ms, against 0.7. Followers now report only
+what they had synced 100 ms ago, which is the fourth assumption.
