@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.WaitLogger;
@@ -10,8 +12,10 @@ import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -34,11 +38,13 @@ final class Rejoiner {
      * hear from it in any case. Among five we may not, so we let its window close first: then those who elected it can
      * tell us.
      */
-    private final Deadline earlierElectionsOver = Deadline.after(RatisTransport.ELECTION_WINDOW.plusMillis(500));
+    private final Deadline earlierElectionsOver = Deadline.after(Ballot.WINDOW.plusMillis(500));
 
     /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
     private final Lock stepping = new ReentrantLock(true);
 
+    private final Map<Panel.Seat, WitnessSeat.Answer> witnesses = new HashMap<>();
+    private boolean witnessesHavePromised;
     private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
     private volatile String reason = "it has only just started";
 
@@ -122,7 +128,16 @@ final class Rejoiner {
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);
-        Verdict verdict = unforced instanceof Bound ? unforced : RejoinRule.decide(self, answers, forced);
+        if (unforced instanceof Wait(String absence)
+                && !patient
+                && !everyoneAnswered
+                && !replica.gate().isForced()) {
+            Verdict byWitnesses = hearWitnesses(self, answers).orElse(unforced);
+            unforced = byWitnesses instanceof Wait(String more) && !more.equals(absence)
+                    ? new Wait(absence + "; " + more)
+                    : byWitnesses;
+        }
+        Verdict verdict = unforced instanceof Bound || !forced ? unforced : RejoinRule.decide(self, answers, true);
         if (verdict instanceof Wait(String why)) {
             reason = why;
             waitLogger.waiting(
@@ -140,5 +155,29 @@ final class Rejoiner {
         }
         replica.gate().learn((Bound) verdict);
         return Optional.of(RecoveryAnswer.NOT_WAITING);
+    }
+
+    /** The witnesses are asked for their promise only once it will help, since it deposes any leader. */
+    private Optional<Verdict> hearWitnesses(ReplicaStatus self, List<ReplicaStatus> answers) {
+        Set<Panel.Seat> seats = RejoinRule.panelsToHear(self, answers).stream()
+                .flatMap(panel -> panel.seats().stream())
+                .collect(toSet());
+        if (seats.isEmpty()) {
+            return Optional.empty();
+        }
+        Verdict verdict = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, 0));
+        if (verdict instanceof Bound bound && !witnessesHavePromised) {
+            Verdict afterwards = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, bound.term()));
+            witnessesHavePromised = afterwards instanceof Bound;
+            return Optional.of(witnessesHavePromised ? bound : afterwards);
+        }
+        return Optional.of(verdict);
+    }
+
+    /** What a witness has said still stands against us once it is silent, but no longer counts for us. */
+    private Map<Panel.Seat, WitnessSeat.Answer> askWitnesses(Set<Panel.Seat> seats, long term) {
+        witnesses.replaceAll((_, earlier) -> new WitnessSeat.Answer(earlier.witnessed(), false));
+        witnesses.putAll(replica.witnesses().promises(seats, term));
+        return witnesses;
     }
 }

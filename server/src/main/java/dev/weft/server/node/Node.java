@@ -27,6 +27,7 @@ import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
+import dev.weft.store.node.StoreFolder;
 import dev.weft.store.node.StoreNode;
 import dev.weft.training.job.CronRunner;
 import dev.weft.training.job.ThirdCopyService;
@@ -34,10 +35,12 @@ import dev.weft.training.job.TrainingService;
 import dev.weft.training.scoring.Scorers;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Everything that runs in one process, started from the bottom up and closed from the top down. */
 final class Node implements AutoCloseable {
@@ -46,15 +49,18 @@ final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     private final ClusterNode cluster;
 
-    private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
+    private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions, Duration retention) {
         if (settings.describeANewNode()) {
             StoreNode.checkHasNoCopies(settings.directory());
         }
-        cluster = own(ClusterNode.start(settings));
+        FolderSync.run(settings.directory());
+        StoreFolder files = own(StoreFolder.open(settings.directory(), retention));
+        cluster = own(ClusterNode.start(settings, UnaryOperator.identity(), files::serve));
+        MountGuard.of(settings.directory()).note();
         if (cluster.self().gateway()) {
             Upgrade.complete(cluster.catalog());
         }
-        Store store = own(StoreNode.start(cluster, settings.directory()));
+        Store store = own(StoreNode.start(cluster, files));
 
         ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
         var audit = own(new AuditLog(cluster, settings.directory()));
@@ -106,11 +112,12 @@ final class Node implements AutoCloseable {
     }
 
     /** Starts a node, and returns when it serves. If it cannot start, the process is expected to end. */
-    static Node start(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
+    static Node start(
+            NodeSettings settings, NodeResources resources, SecurityOptions securityOptions, Duration retention) {
         LOG.info(
                 "Starting with %d threads, %s of heap and %s for training",
                 resources.threads(), new ByteSize(resources.heapBytes()), new ByteSize(resources.trainingBytes()));
-        var node = new Node(settings, resources, securityOptions);
+        var node = new Node(settings, resources, securityOptions, retention);
         LOG.info(
                 "Serving at %s after %d ms",
                 node.address(), ManagementFactory.getRuntimeMXBean().getUptime());

@@ -13,6 +13,7 @@ import io.airlift.log.Logger;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "T", description = "How many cores to keep busy. Default: all.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--retention", paramLabel = "TIME", description = Retention.HELP)
+    private String retention;
+
     @Option(
             names = "--log-levels",
             split = ",",
@@ -111,6 +115,8 @@ public final class NodeCommand implements Callable<Integer> {
                 .memoryBytes(resources.memoryBytes())
                 .build();
         PrintStream terminal = System.err;
+        Duration keptFor = Retention.of(retention);
+        MountGuard.of(settings.directory()).check(settings.describeANewNode());
         PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();
@@ -120,7 +126,7 @@ public final class NodeCommand implements Callable<Integer> {
                         + " up and reachable? Still trying, see " + log),
                 CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
         try {
-            Node node = Node.start(settings, resources, securityOptions);
+            Node node = Node.start(settings, resources, securityOptions, keptFor);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             terminal.println(SERVING + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {

@@ -113,7 +113,8 @@ public final class Disk {
         String[] names = path.toFile().list();
         if (names == null) {
             files.add(path);
-        } else {
+        } else if (!path.endsWith("store/kept")) {
+            // Nothing reads the copies that are merely kept, and they would draw most of the harm.
             Stream.of(names).sorted().forEach(name -> list(path.resolve(name), files));
         }
     }

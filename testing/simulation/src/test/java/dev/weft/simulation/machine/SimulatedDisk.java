@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A disk in memory that forgets whatever was not synced, and that drops the dirty pages when a sync fails, as Linux does. */
 public final class SimulatedDisk {
@@ -61,6 +63,17 @@ public final class SimulatedDisk {
                 && inode == durableNames.get(name)
                 && !inode.rotten
                 && inode.cached == inode.durable;
+    }
+
+    /** Like {@link #keepsSafely}, but the file may be in any folder, or on its way to one. */
+    public boolean keepsSafelyAnywhere(String name) {
+        return !dead
+                && names.entrySet().stream()
+                        .filter(file ->
+                                file.getKey().equals(name) || file.getKey().endsWith("/" + name))
+                        .map(Map.Entry::getValue)
+                        .anyMatch(inode ->
+                                durableNames.containsValue(inode) && !inode.rotten && inode.cached == inode.durable);
     }
 
     public byte[] contents(String name) {
@@ -131,7 +144,10 @@ public final class SimulatedDisk {
         }
 
         @Override
-        public void rename(String from, String to) {
+        public void rename(String from, String to) throws IOException {
+            if (!names.containsKey(from)) {
+                throw new NoSuchFileException(from);
+            }
             names.put(to, names.remove(from));
         }
 
@@ -145,6 +161,14 @@ public final class SimulatedDisk {
         @Override
         public List<String> list() {
             return names();
+        }
+
+        @Override
+        public Stream<String> list(String folder) {
+            return names().stream()
+                    .filter(name -> name.startsWith(folder + "/"))
+                    .map(name -> name.substring(folder.length() + 1).replaceFirst("/.*", ""))
+                    .distinct();
         }
 
         @Override

@@ -1,16 +1,21 @@
 package dev.weft.simulation.store;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.group.CopyGroup;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What clients have written and pinned, from which follows what the store owes them. */
@@ -25,6 +30,14 @@ final class StoreLedger {
     /** @param leaseKeys those of the holder's leases that stood for its pins when it took this one */
     record Pinned(Snapshot snapshot, StoreProcess holder, List<String> leaseKeys) {}
 
+    /** For each file, the nodes whose copies were destroyed while a leaver still had one. No check can rule that out. */
+    private final SetMultimap<FileRef, String> struckDuringAMove = HashMultimap.create();
+
+    /** The files that may have only kept copies, each with the time until which even a holder may put its copy aside. */
+    private final Map<FileRef, Long> awaitingKeptCopy = new HashMap<>();
+
+    private final Map<FileRef, Long> tookKeptCopyAt = new HashMap<>();
+
     private final StoreWorld world;
 
     StoreLedger(StoreWorld world) {
@@ -33,6 +46,7 @@ final class StoreLedger {
 
     boolean holds(Pinned pin) {
         return !pin.holder().life.ended
+                && pin.snapshot().revision() >= Lineage.startOf(world.truth().revision())
                 && pin.leaseKeys().stream()
                         .allMatch(key -> world.truth().get(key).isPresent());
     }
@@ -41,7 +55,8 @@ final class StoreLedger {
     Set<FileRef> owed() {
         Set<FileRef> owed = reachable(world.truth());
         pins.values().stream().filter(this::holds).forEach(pin -> owed.addAll(reachable(pin.snapshot())));
-        leases.values().removeIf(lease -> world.truth().get(lease.key()).isEmpty());
+        leases.values()
+                .removeIf(lease -> world.truth().get(lease.key()).isEmpty() || lease.predatesRecoveryIn(world.truth()));
         owed.addAll(leases.keySet());
         return owed;
     }
@@ -63,6 +78,49 @@ final class StoreLedger {
                         .filter(node -> node.member.id().equals(holder.node())))
                 .filter(node -> node.disk.keepsSafely(file.toString()))
                 .toList();
+    }
+
+    /** Notes that the node's copies of some files are about to be destroyed. */
+    void strike(Node node, Predicate<FileRef> hit) {
+        owed().stream()
+                .filter(hit)
+                .filter(file -> holders(file).stream().anyMatch(CopyGroup.Holder::leaving))
+                .forEach(file -> struckDuringAMove.put(file, node.member.id()));
+    }
+
+    /** Notes that a recovery has named these files again. An order from before it may still be on its way. */
+    void namedAgain(Set<FileRef> files) {
+        files.forEach(file ->
+                awaitingKeptCopy.put(file, world.now() + Duration.ofMinutes(3).toNanos()));
+    }
+
+    /** Whether a file that no holder has may rely on a kept copy, through no fault of the store's. */
+    boolean mayAwaitKeptCopy(FileRef file) {
+        List<String> holders =
+                holders(file).stream().map(CopyGroup.Holder::node).toList();
+        if (!holders.isEmpty() && struckDuringAMove.get(file).containsAll(holders)) {
+            awaitingKeptCopy.putIfAbsent(file, world.now());
+        }
+        return awaitingKeptCopy.containsKey(file);
+    }
+
+    boolean anyAwaitsKeptCopy() {
+        Set<FileRef> owed = owed();
+        for (FileRef file : List.copyOf(awaitingKeptCopy.keySet())) {
+            if (!owed.contains(file)
+                    || (awaitingKeptCopy.get(file) <= world.now()
+                            && !safeCopies(file).isEmpty())) {
+                awaitingKeptCopy.remove(file);
+                tookKeptCopyAt.put(file, world.now());
+            }
+        }
+        return !awaitingKeptCopy.isEmpty();
+    }
+
+    boolean awaitedKeptCopySince(FileRef file, long time) {
+        return awaitingKeptCopy.containsKey(file)
+                || tookKeptCopyAt.getOrDefault(file, -1L) >= time
+                || (safeCopies(file).isEmpty() && mayAwaitKeptCopy(file));
     }
 
     private void visit(FileRef file, Set<FileRef> found) {

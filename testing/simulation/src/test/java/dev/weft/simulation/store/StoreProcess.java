@@ -1,7 +1,10 @@
 package dev.weft.simulation.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -20,7 +23,11 @@ import dev.weft.simulation.machine.SimulatedProcess;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.simulation.time.Life;
 import dev.weft.simulation.time.Scheduler;
+import dev.weft.store.FileRef;
+import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.node.StoreNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +38,8 @@ import java.util.function.Supplier;
 
 /** One run of a node's process: the real store, on a cluster that is as slow and stale as its contract allows. */
 final class StoreProcess extends SimulatedProcess {
+    static final Duration RETENTION = Duration.ofDays(1);
+
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     final Node node;
@@ -50,13 +59,30 @@ final class StoreProcess extends SimulatedProcess {
     }
 
     StoreNode startStore() {
-        var slowSyncs = new SimulatedDisk.Observer() {
+        SimulatedDisk disk = node.disk;
+        var observer = new SimulatedDisk.Observer() {
             @Override
             public void duringSync() {
                 world.travel();
             }
+
+            @Override
+            public void deleted(String name) {
+                boolean mustBeKept = name.startsWith("kept/")
+                        || (!name.startsWith("draft-")
+                                && FileRef.parse(name).id().isKept());
+                assertThat(mustBeKept && !disk.full && world.wallClockSkip.isZero())
+                        .as("%s deleted %s, with room and time left", node.member.id(), name)
+                        .isFalse();
+            }
         };
-        var store = new StoreNode(this, node.disk.mount(slowSyncs), Runnable::run, world.random);
+        KeptCopies kept;
+        try {
+            kept = new KeptCopies(disk.mount(observer), RETENTION, world::wallClock);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var store = new StoreNode(this, kept, Runnable::run, world.random);
         startPeriodicTasks(store);
         repeat(() -> {
             world.sleepUpTo(world.stragglers && world.random.nextInt(10) == 0 ? 30 : 3);
@@ -151,7 +177,7 @@ final class StoreProcess extends SimulatedProcess {
 
         @Override
         public TransactionOutcome commit(Transaction transaction) {
-            return askGateways(() -> world.apply(transaction));
+            return askGateways(() -> world.decide(transaction)).orElseThrow(CatalogState::forgotten);
         }
 
         @Override
@@ -227,7 +253,7 @@ final class StoreProcess extends SimulatedProcess {
         }
 
         @Override
-        public void setState(String id, Member.State state) {
+        public void setState(String id, Member.State state, Consumer<Snapshot> check) {
             throw new UnsupportedOperationException();
         }
     }

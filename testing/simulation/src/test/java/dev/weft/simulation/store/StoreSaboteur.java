@@ -1,8 +1,10 @@
 package dev.weft.simulation.store;
 
 import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.store.FileRef;
@@ -12,7 +14,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Causes faults. It destroys copies only within what the store promises to survive: one loss at a time for each file. */
 final class StoreSaboteur {
@@ -43,6 +47,7 @@ final class StoreSaboteur {
     private final StoreWorld world;
     private final StoreLedger ledger;
     private final Map<Node, SimulatedDisk> backups = new HashMap<>();
+    private Optional<Snapshot> oldCatalog = Optional.empty();
 
     StoreSaboteur(StoreWorld world, StoreLedger ledger) {
         this.world = world;
@@ -50,6 +55,10 @@ final class StoreSaboteur {
     }
 
     void strike() {
+        if (world.withRecoveries && world.random.nextInt(4) == 0) {
+            copyOrRecoverCatalog();
+            return;
+        }
         Fault fault = world.any(List.of(Fault.values()));
         Node node = world.any(world.nodes);
         backups.computeIfAbsent(node, _ -> node.disk.backUp());
@@ -75,6 +84,9 @@ final class StoreSaboteur {
                 after(secondsMax, () -> world.deposed = null);
             }
             case FULL_DISK -> {
+                if (ledger.anyAwaitsKeptCopy()) {
+                    return false;
+                }
                 SimulatedDisk disk = node.disk;
                 disk.full = true;
                 after(secondsMax, () -> disk.full = false);
@@ -127,7 +139,7 @@ final class StoreSaboteur {
             return false;
         }
         FileRef file = world.any(held);
-        if (!canSpare(file::equals)) {
+        if (!canSpare(node, file::equals)) {
             return false;
         }
         node.disk.flipBit(file.toString(), world.random.nextInt((int) file.size()));
@@ -135,7 +147,7 @@ final class StoreSaboteur {
     }
 
     private boolean bringBackOldDisk(Node node, int secondsMax) {
-        if (!canSpare(_ -> true)) {
+        if (!canSpare(node, _ -> true)) {
             return false;
         }
         node.disk = backups.remove(node);
@@ -144,7 +156,7 @@ final class StoreSaboteur {
     }
 
     private boolean replaceDisk(Node node) {
-        if (!canSpare(_ -> true)) {
+        if (!canSpare(node, _ -> true)) {
             return false;
         }
         replace(node);
@@ -191,7 +203,7 @@ final class StoreSaboteur {
 
     /** The disk dies for good under a process that lives on, and a spare machine is added. */
     private boolean killDisk(Node node) {
-        if (!canSpare(_ -> true)) {
+        if (!canSpare(node, _ -> true)) {
             return false;
         }
         node.disk.dead = true;
@@ -232,15 +244,47 @@ final class StoreSaboteur {
         return true;
     }
 
-    /** Whether every file has a second copy that is safe. */
-    private boolean canSpare(Predicate<FileRef> hit) {
-        return ledger.owed().stream()
-                .filter(hit)
-                .allMatch(file -> ledger.safeCopies(file).stream()
-                                .map(copy -> copy.member.machine())
-                                .distinct()
-                                .count()
-                        >= 2);
+    /**
+     * Takes a copy of the catalog, or goes back to the last one. The nodes join it again, and the operator drops the tables
+     * whose files may be gone: those with checkpoints, or whose kept copies went with a disk or for room.
+     */
+    private void copyOrRecoverCatalog() {
+        if (oldCatalog.isEmpty() || world.nodes.stream().anyMatch(node -> node.disk.full)) {
+            oldCatalog = Optional.of(world.truth());
+            return;
+        }
+        Predicate<Entry> isOfNodes = entry ->
+                entry.key().startsWith(Member.PREFIX) || entry.key().startsWith(MembershipRules.ADDRESS_PREFIX);
+        Predicate<Entry> isWhole =
+                entry -> ledger.reachable(Snapshot.EMPTY.advance(0, List.of(entry), List.of())).stream()
+                        .allMatch(file -> file.id().isKept()
+                                && world.nodes.stream()
+                                        .anyMatch(node -> node.disk.keepsSafelyAnywhere(file.toString())));
+        world.recover(Stream.concat(
+                        oldCatalog.get().scan("").stream()
+                                .filter(isOfNodes.negate().and(isWhole)),
+                        world.truth().scan("").stream().filter(isOfNodes))
+                .toList());
+        ledger.namedAgain(ledger.reachable(world.truth()));
+        oldCatalog = Optional.empty();
+        world.count("recovery");
+        log.info("At %d ms: a recovery", world.now() / 1_000_000);
+    }
+
+    /** Whether every file has a second copy that is safe. If so, the node's copies count as destroyed. */
+    private boolean canSpare(Node node, Predicate<FileRef> hit) {
+        boolean spare = !ledger.anyAwaitsKeptCopy()
+                && ledger.owed().stream()
+                        .filter(hit)
+                        .allMatch(file -> ledger.safeCopies(file).stream()
+                                        .map(copy -> copy.member.machine())
+                                        .distinct()
+                                        .count()
+                                >= 2);
+        if (spare) {
+            ledger.strike(node, hit);
+        }
+        return spare;
     }
 
     private void after(int secondsMax, Runnable action) {

@@ -1,0 +1,159 @@
+package dev.weft.cluster.raft;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.WitnessSchedule.Breach;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.simulation.machine.Seeds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules for witnesses and for restarts, over a model of Raft. {@link Seeds} says how to run more schedules, or one. */
+final class WitnessSimulationTest {
+    private static final int SEARCH_MAX = 2000;
+
+    @Test
+    void nothingConfirmedIsLostOrForkedOrMissedByARead() {
+        int count = Seeds.count(400);
+        Map<String, Long> events = Seeds.run(count, seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.NONE));
+        if (count >= 400) {
+            assertThat(events)
+                    .containsKeys(
+                            "resumed",
+                            "resumed as a leader",
+                            "put back to an old disk",
+                            "stopped by a witness",
+                            "rejoined by witnesses",
+                            "cut a twin",
+                            "named a panel of 1 and a core");
+        }
+    }
+
+    @Test
+    void oldDisksUnderWitnessesAndAGatewayTogetherLoseNothing() {
+        assertThat(Seeds.run(
+                        Seeds.count(200),
+                        seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.WITNESSES_ARE_PUT_BACK_TOO)))
+                .containsKey("read");
+        assertThatSomeScheduleFails(
+                54, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
+    }
+
+    /** Some take thousands of schedules to show. So each search begins at a seed that does, until the model is changed. */
+    @ParameterizedTest
+    @CsvSource({
+        "MAJORITY_COMMITS, 24, confirmed",
+        "MAJORITY_ELECTS, 0, confirmed",
+        "MAJORITY_READS, 85, A read",
+        "READS_AT_THE_LEADERS_COMMIT, 236, A read",
+        "ENTRIES_HAVE_NO_NONCE, 0, confirmed",
+        "VOTES_OF_FORKED_LOGS_COUNT, 1005, confirmed",
+        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 2123, does not serve",
+        "WITNESS_PROMISES_NOTHING, 664, confirmed",
+        "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 2848, confirmed",
+        "EMPTY_WITNESS_KEEPS_ITS_SEAT, 106, confirmed",
+        "NEW_PANEL_COUNTS_ALONE, 497, confirmed",
+        "NEW_PANEL_COUNTS_ONCE_COMMITTED, 1630, confirmed",
+        "ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS, 194, confirmed",
+        "REJOINS_WITHOUT_HEARING_WITNESSES, 172, confirmed",
+        "REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE, 242, confirmed"
+    })
+    void eachRuleIsNeeded(Plant plant, long firstSeed, String failure) {
+        assertThatSomeScheduleFails(firstSeed, plant, Breach.NONE, failure);
+    }
+
+    @Test
+    void theWitnessesPromiseAtARestartIsNeeded() {
+        restartWhileTheLeaderStillCountsAnAcknowledgement(Plant.NONE);
+        assertThatThrownBy(() -> restartWhileTheLeaderStillCountsAnAcknowledgement(Plant.REJOINS_WITHOUT_THEIR_PROMISE))
+                .hasMessageContaining("confirmed");
+    }
+
+    /** No search has found this order, so it is written out. The leader is outside the core, which can go on without the witness. */
+    private static void restartWhileTheLeaderStillCountsAnAcknowledgement(Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(0), plant, 3, 1);
+        ModelGateway leader = world.gateways.get(0);
+        ModelGateway restarted = world.gateways.get(1);
+        ModelGateway third = world.gateways.get(2);
+        ModelWorker witness = world.workers.getFirst();
+        world.runUntil(() -> leader.memory.commit > 5);
+        leader.side = 1;
+        world.runUntil(
+                () -> third.panels().stream().allMatch(panel -> panel.core().contains(third.address)));
+        world.keeperRate = 0;
+        world.leadersGiveUp = false;
+        leader.side = 0;
+        while (!leader.memory.leads) {
+            leader.others().stream().filter(other -> other.memory.leads).forEach(ModelGateway::stepDown);
+            long confirmed = world.confirmed.size();
+            world.runUntil(() -> leader.memory.commit > confirmed + 2);
+        }
+
+        ModelMemory oldDisk = restarted.memory.boot();
+        third.side = 1;
+        witness.side = 1;
+        world.runUntil(() ->
+                restarted.memory.log.last().index() > third.memory.log.last().index() + 3);
+        restarted.memory = oldDisk;
+        restarted.side = 1;
+        world.runUntil(() -> !restarted.memory.gate.isShut());
+        witness.side = 0;
+        long end = world.now + 500;
+        world.runUntil(() -> world.now == end);
+    }
+
+    /** Among five gateways, a resumed leader has put a false branch on three. */
+    @Test
+    void aCandidateFromWhichMostGatewaysForkKeepsWhatAWitnessHasSeen() {
+        ModelWorld world = new ModelWorld(new Random(0), Plant.NONE, 5, 3);
+        ModelGateway candidate = world.gateways.getFirst();
+        world.runUntil(() -> candidate.memory.commit > 10);
+        ModelLog log = candidate.memory.log;
+        Quorum quorum = candidate.quorum(Plant.MAJORITY_ELECTS);
+        Set<Address> forked =
+                world.gateways.stream().skip(2).map(one -> one.address).collect(toSet());
+        Map<Seat, Witnessed> heard = new HashMap<>();
+        heard.put(world.workers.get(0).seat(), Witnessed.NOTHING);
+        heard.put(world.workers.get(1).seat(), Witnessed.NOTHING);
+        assertThat(quorum.disownedAfter(log, 5, forked, heard)).isEmpty();
+
+        heard.put(world.workers.get(2).seat(), new Witnessed(1, log.entryAt(8).orElseThrow()));
+        assertThat(quorum.disownedAfter(log, 5, forked, heard)).hasValue(8);
+    }
+
+    /** These are the assumptions in docs/guarantees.md. */
+    @ParameterizedTest
+    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL", "MOST_GATEWAYS_FORGET"})
+    void eachAssumptionIsNeeded(Breach breach) {
+        assertThatSomeScheduleFails(0, Plant.NONE, breach, "confirmed");
+    }
+
+    private static void assertThatSomeScheduleFails(long firstSeed, Plant plant, Breach breach, String failure) {
+        assertThat(LongStream.range(firstSeed, firstSeed + SEARCH_MAX)
+                        .filter(seed -> outcomeOf(seed, plant, breach).contains(failure))
+                        .boxed()
+                        .findFirst())
+                .hasValueSatisfying(seed -> assertThat(outcomeOf(seed, Plant.NONE, Breach.NONE))
+                        .as("seed %d under all the rules", seed)
+                        .isEmpty());
+    }
+
+    /** The referee's complaint, or nothing. */
+    private static String outcomeOf(long seed, Plant plant, Breach breach) {
+        try {
+            WitnessSchedule.run(seed, plant, breach);
+            return "";
+        } catch (AssertionError complaint) {
+            return complaint.getMessage();
+        }
+    }
+}
