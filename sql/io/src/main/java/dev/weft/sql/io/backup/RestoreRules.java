@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class RestoreRules {
 
     /** A backup's records as another cluster must hold them. */
     static List<Put> adapted(BackupListing listing) {
-        return listing.records().stream()
+        return TablePointers.restored(listing.records(), listing.cluster()).stream()
                 .filter(record -> !BackupListing.isOfTheCluster(record.key()))
                 .map(record -> Rights.restored(record, listing.revision()))
                 .map(Accounts::restored)

@@ -171,9 +171,11 @@ final class RestoreRulesTest {
         RestoreRules.install(watched, lease, RestoreRules.adapted(listing));
     }
 
+    /** All but the name of the original cluster, which every restore adds. */
     private Set<Put> contents() {
-        return Set.copyOf(
-                BackupListing.of("new", catalog.snapshot(), Instant.EPOCH).records());
+        return Set.copyOf(BackupListing.of("new", catalog.snapshot(), Instant.EPOCH)
+                .without("lake/family")
+                .records());
     }
 
     private void put(String key, String value) {
