@@ -30,7 +30,10 @@ final class DeleteByKey {
                 new StaticTableOperations(versions.formatted(version), files, places) {
                     @Override
                     public void commit(TableMetadata base, TableMetadata next) {
-                        TableMetadataParser.write(next, files.newOutputFile(versions.formatted(version + 1)));
+                        // The version passes for Weft's, so that the table stays writable, as one of a service would.
+                        String stamp = base.property("weft.commit", "").replaceFirst("/\\d+/", "/" + (version + 1) + "/");
+                        TableMetadata stamped = TableMetadata.buildFrom(next).setProperties(Map.of("weft.commit", stamp)).build();
+                        TableMetadataParser.write(stamped, files.newOutputFile(versions.formatted(version + 1)));
                     }
 
                     @Override

@@ -16,6 +16,7 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.AttachedCommits;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
@@ -107,7 +108,8 @@ public final class SqlEngine implements AutoCloseable {
         var attachedCommits = new AttachedCommits(node.catalog(), node.self().id(), Clock.SYSTEM);
         OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());
-        var lake = new LakeConnectors(access, credentials, scopes.outcomes(), settings.directory());
+        var pointers = new TablePointers(node.catalog(), node.clusterId());
+        var lake = new LakeConnectors(access, credentials, scopes.outcomes(), pointers, settings.directory());
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(
                 Stream.concat(extensions.stream(), Stream.of(catalogStatements, new SettleWrites(node.catalog())))

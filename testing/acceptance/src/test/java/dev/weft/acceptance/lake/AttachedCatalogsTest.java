@@ -151,7 +151,7 @@ final class AttachedCatalogsTest {
 
     /** A catalog service names a table's versions in another way than a folder does. */
     @Test
-    void aTableOfACatalogServiceIsOnlyRead() throws IOException {
+    void aTableOfACatalogServiceIsNotUsedThroughItsFolder() throws IOException {
         sql.execute("CREATE TABLE iceberg_disk.main.borrowed AS SELECT 1 x");
         try (Stream<Path> files = Files.list(dir.resolve("iceberg/borrowed/metadata"))) {
             for (Path file : files.filter(path -> path.toString().endsWith(".metadata.json"))
@@ -162,11 +162,10 @@ final class AttachedCatalogsTest {
                                 file.getFileName().toString().replaceFirst("v(\\d+)", "0000$1-" + UUID.randomUUID())));
             }
         }
-        for (String change :
-                List.of("INSERT INTO %s VALUES 2", "ALTER TABLE %s EXECUTE remove_orphan_files", "DROP TABLE %s")) {
+        for (String change : List.of(
+                "INSERT INTO %s VALUES 2", "ALTER TABLE %s EXECUTE remove_orphan_files", "DROP TABLE %s", "TABLE %s")) {
             fails(change.formatted("iceberg_disk.main.borrowed"), "attach that service instead");
         }
-        assertThat(sql.column("TABLE iceberg_disk.main.borrowed")).containsExactly(1);
     }
 
     @Test

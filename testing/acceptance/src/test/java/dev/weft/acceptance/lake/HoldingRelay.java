@@ -24,6 +24,8 @@ final class HoldingRelay implements AutoCloseable {
     private volatile Pattern held = PARQUET;
     private volatile Optional<Pattern> toLose = Optional.empty();
     private volatile byte[] lost;
+    private volatile Optional<Pattern> toLeaveUnanswered = Optional.empty();
+    private volatile Optional<Socket> unanswered = Optional.empty();
     private volatile Optional<Pattern> refused = Optional.empty();
 
     HoldingRelay(String server) throws IOException {
@@ -72,6 +74,15 @@ final class HoldingRelay implements AutoCloseable {
         toLose = Optional.of(request);
     }
 
+    /** Lets the next request in whose text a pattern is found arrive, and breaks the connection in place of its final answer. */
+    void loseAnswerOnce(Pattern request) {
+        toLeaveUnanswered = Optional.of(request);
+    }
+
+    boolean hasLostAnswer() {
+        return unanswered.filter(Socket::isClosed).isPresent();
+    }
+
     /** Spoils the signatures of the requests in whose head a pattern is found, so that the server refuses them. */
     void refuse(Pattern requests) {
         refused = Optional.of(requests);
@@ -94,6 +105,15 @@ final class HoldingRelay implements AutoCloseable {
                 if (toLose.filter(request -> request.matcher(text).find()).isPresent()) {
                     toLose = Optional.empty();
                     lost = Arrays.copyOf(buffer, count);
+                    return;
+                }
+                if (toLeaveUnanswered
+                        .filter(request -> request.matcher(text).find())
+                        .isPresent()) {
+                    toLeaveUnanswered = Optional.empty();
+                    unanswered = Optional.of(to);
+                }
+                if (unanswered.equals(Optional.of(from)) && text.startsWith("HTTP/1.1 200")) {
                     return;
                 }
                 if (refused.filter(requests -> requests.matcher(text).find()).isPresent()) {

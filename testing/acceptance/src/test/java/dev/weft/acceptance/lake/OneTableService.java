@@ -2,6 +2,9 @@ package dev.weft.acceptance.lake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.weft.harness.Command;
@@ -12,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -38,7 +42,8 @@ final class OneTableService implements AutoCloseable {
     private final HttpServer server;
     private final Map<String, Runnable> events = new ConcurrentHashMap<>();
     private volatile OptionalInt failure = OptionalInt.empty();
-    private volatile boolean asksToRepeat;
+    private volatile OptionalInt asksToRepeat = OptionalInt.empty();
+    private volatile OptionalInt answerAfterApplying = OptionalInt.empty();
     private volatile boolean hasAskedToRepeat;
 
     /** @param version the file of the table's current version, below the bucket {@code lake} */
@@ -114,8 +119,13 @@ final class OneTableService implements AutoCloseable {
     }
 
     /** The next commit is answered with a plea to send it again, and all later ones as if it had been made. */
-    void askToRepeatNextCommit() {
-        asksToRepeat = true;
+    void askToRepeatNextCommit(int status) {
+        asksToRepeat = OptionalInt.of(status);
+    }
+
+    /** The next commit's snapshot becomes the table's, but the answer has this status. */
+    void applyNextCommitAndAnswer(int status) {
+        answerAfterApplying = OptionalInt.of(status);
     }
 
     /** Stands for another writer's commit. */
@@ -152,10 +162,20 @@ final class OneTableService implements AutoCloseable {
                     .ifPresent(Runnable::run);
             String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             boolean commits = path.equals(TABLE) && exchange.getRequestMethod().equals("POST");
-            if (commits && asksToRepeat && !hasAskedToRepeat) {
+            if (commits && asksToRepeat.isPresent() && !hasAskedToRepeat) {
                 hasAskedToRepeat = true;
                 exchange.getResponseHeaders().add("Retry-After", "1");
-                exchange.sendResponseHeaders(503, -1);
+                exchange.sendResponseHeaders(asksToRepeat.getAsInt(), -1);
+                return;
+            }
+            if (commits && answerAfterApplying.isPresent()) {
+                int status = answerAfterApplying.getAsInt();
+                answerAfterApplying = OptionalInt.empty();
+                applySnapshot(request);
+                send(
+                        exchange,
+                        status,
+                        "{\"error\": {\"message\": \"no\", \"type\": \"No\", \"code\": %d}}".formatted(status));
                 return;
             }
             if (commits && (hasAskedToRepeat || isStaleCommit(request))) {
@@ -189,6 +209,21 @@ final class OneTableService implements AutoCloseable {
         byte[] body = text.getBytes(UTF_8);
         exchange.sendResponseHeaders(status, body.length);
         exchange.getResponseBody().write(body);
+    }
+
+    private void applySnapshot(String request) throws IOException {
+        var json = new ObjectMapper();
+        JsonNode snapshot = json.readTree(request).findValue("snapshot");
+        var description = (ObjectNode) json.readTree(answers.get(TABLE));
+        description.put(
+                "metadata-location",
+                description.get("metadata-location").asText().replace("/v1.", "/00002-0f."));
+        var table = (ObjectNode) description.get("metadata");
+        table.withArray("snapshots").add(snapshot);
+        table.set("current-snapshot-id", snapshot.get("snapshot-id"));
+        table.set("last-sequence-number", snapshot.get("sequence-number"));
+        table.remove(List.of("refs", "snapshot-log"));
+        answers.put(TABLE, description.toString());
     }
 
     /** Any other commit is confirmed, but not applied. */

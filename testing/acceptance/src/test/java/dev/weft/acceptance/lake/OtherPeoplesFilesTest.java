@@ -1,5 +1,6 @@
 package dev.weft.acceptance.lake;
 
+import static dev.weft.acceptance.lake.S3Server.keys;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +10,8 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -248,16 +250,15 @@ final class OtherPeoplesFilesTest {
                     .orThrow();
             lake.write("t/README", "notes");
             lake.writeParquet("t/data/part-0.parquet", "SELECT 1 x");
+            lake.write(
+                    "t/data/20260301_100000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "of another Trino");
             lake.files().forEach((path, checksum) -> {
-                if (path.matches("t/(nested/.*|README|data/part-0.parquet)")) {
+                if (path.matches("t/(nested/.*|README|data/(part-0|20260301_100000_00001_abcde.*).parquet)")) {
                     others.put(path, checksum);
                 }
             });
-            Path orphan = lake.write(
-                    "t/data/20260301_100000_00001_abcde-12151fd2-7586-11e9-8f9e-2a86e4085a59.parquet", "left");
-            for (Path file : filesIn(lake.folder())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-            }
+            Path orphan = writeOrphan(lake);
+            makeFilesOld(lake);
             Object first = lake.session().value("SELECT snapshot_id FROM \"t$snapshots\"");
             lake.execute("INSERT INTO t (x) VALUES 2");
             lake.execute("ALTER TABLE t EXECUTE rollback_to_snapshot(%s)".formatted(first));
@@ -293,9 +294,7 @@ final class OtherPeoplesFilesTest {
             }
             lake.refuses("INSERT INTO t (x) VALUES 2", "was copied or moved");
 
-            // The copy names none of the files in its folder, so only its versions go.
-            lake.execute("DROP TABLE t");
-            both.keySet().removeAll(Set.of("t/metadata/v1.metadata.json", "t/metadata/version-hint.text"));
+            lake.refuses("DROP TABLE t", "was copied or moved");
             assertThat(lake.files()).isEqualTo(both).containsAllEntriesOf(original);
             assertThat(lake.session().column("SELECT x FROM original")).containsExactly(1);
         }
@@ -476,48 +475,221 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    @Test
-    void noTableIsMadeWhileACommitToTheDroppedOneCanStillArrive() throws IOException {
-        try (var lake = Warehouse.attach("paused", "iceberg", "s3")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"draft", "v2.metadata.json", "version-hint"})
+    void aCommitToADroppedTableThatArrivesLateSparesTheNext(String request) throws IOException {
+        try (var lake = Warehouse.attach("paused" + request.length(), "iceberg", "s3")) {
             lake.execute("CREATE TABLE t (x bigint)");
-            var insert = heldAt(relay, "PUT \\S*v2.metadata.json", lake, "INSERT INTO #.t VALUES 1");
+            var insert = heldAt(relay, "PUT \\S*" + request, lake, "INSERT INTO #.t VALUES 1");
             lake.execute("DROP TABLE t");
-            lake.refuses("CREATE TABLE t AS SELECT BIGINT '42' x", "is still being changed");
+            lake.execute("CREATE TABLE t AS SELECT BIGINT '42' x");
+            Map<String, Integer> next = lake.files();
             relay.release();
 
-            assertThatThrownBy(insert::join).hasMessageContaining("was dropped");
-            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
-            lake.execute("CREATE TABLE t AS SELECT BIGINT '42' x");
+            if (request.equals("version-hint")) {
+                insert.join();
+            } else {
+                assertThatThrownBy(insert::join).hasMessageContaining("was dropped");
+            }
+            assertThat(lake.files()).isEqualTo(next);
             assertThat(lake.session().column("TABLE t")).containsExactly(42L);
         }
     }
 
+    /** A gateway that dies after it has moved the pointer leaves what others see while its next request is held back. */
     @ParameterizedTest
-    @ValueSource(strings = {"iceberg during", "iceberg after", "parquet during", "parquet after"})
-    void aCreationIsNotConfirmedIfTheDropOfItsRivalDeletesItsFiles(String race) throws IOException {
-        String[] kindAndMoment = race.split(" ");
-        try (var lake = Warehouse.attach(kindAndMoment[1], kindAndMoment[0], "s3");
-                var second = new HoldingRelay(s3.endpoint())) {
-            // Put aside and brought back, the rival is like a table whose own creation was slow.
+    @CsvSource({"draft, 1", "v2.metadata.json, 2", "version-hint, 2"})
+    void otherEnginesSeeJustWhatWeftShowsOfAnUnfinishedCommit(String request, int version) throws IOException {
+        try (var lake = Warehouse.attach("halfway" + request.length(), "iceberg", "s3")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
-            Path rival = Files.move(lake.folder().resolve("t"), lake.folder().resolve("_rival"));
-            var create =
-                    heldAt(relay, "PUT \\S*(v1.metadata|_weft_files).json", lake, "CREATE TABLE #.t AS SELECT 2 x");
-            Command.run("cp", "-rT", rival.toString(), lake.folder() + "/t").orThrow();
-            var drop = heldAt(second, "POST \\S*\\?delete", lake, "DROP TABLE #.t");
-            if (kindAndMoment[1].equals("after")) {
-                second.release();
-                drop.join();
-            }
-            if (race.equals("iceberg after")) {
-                // Weft's drop has spared the files, but another program's takes the whole folder.
-                Command.run("rm", "-r", lake.folder() + "/t").orThrow();
-            }
+            var insert = heldAt(relay, "PUT \\S*" + request, lake, "INSERT INTO #.t VALUES 2");
+
+            assertThat(lake.session().column("TABLE t")).hasSize(version);
+            assertThat(lake.place("t/metadata/version-hint.text")).hasContent(String.valueOf(version));
+            assertThat(lake.files().keySet())
+                    .filteredOn(path -> path.endsWith(".json"))
+                    .hasSize(version);
+
+            lake.execute("INSERT INTO t VALUES 3");
+            relay.release();
+            insert.join();
+            assertThat(lake.place("t/metadata/version-hint.text")).hasContent("3");
+            assertThat(lake.session().column("TABLE t")).containsExactlyInAnyOrder(1, 2, 3);
+        }
+    }
+
+    /** The other program finds its version's name free while Weft's request is on its way. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v2.metadata.json", "v2.gz.metadata.json"})
+    void twoWritersAreNotBothToldThatTheyCommittedOneVersion(String rival) throws IOException {
+        try (var lake = Warehouse.attach("contested" + rival.length(), "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            var insert = heldAt(relay, "PUT \\S*v2.metadata.json", lake, "INSERT INTO #.t VALUES 2");
+            Path theirs = writeForeignVersion(lake, rival);
             relay.release();
 
-            assertThatThrownBy(create::join).hasMessageMatching("(?s).*(dropped|Another statement created).*");
-            second.release();
-            drop.join();
+            assertThatThrownBy(insert::join).hasMessageMatching("(?s).*(did not commit|another program wrote).*");
+            assertThat(filesIn(theirs.getParent()))
+                    .filteredOn(file -> file.getFileName().toString().startsWith("v2"))
+                    .containsExactly(theirs);
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
+            lake.refuses("INSERT INTO t VALUES 3", "Weft did not commit");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v3.metadata.json",
+                "v3.gz.metadata.json",
+                "v2.gz.metadata.json",
+                "v1.gz.metadata.json",
+                "00003-0f.metadata.json"
+            })
+    void aTableWhoseFolderHoldsAForeignVersionIsOnlyRead(String name) throws IOException {
+        try (var lake = Warehouse.attach("foreign" + name.replaceAll("\\W", ""), "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x, CAST(ROW(1) AS row(a integer)) r");
+            lake.execute("INSERT INTO t (x) VALUES 2");
+            Path foreign = writeForeignVersion(lake, name);
+            Map<String, Integer> files = lake.files();
+
+            for (String change : CHANGES) {
+                lake.refuses(change, "");
+            }
+            lake.refuses("INSERT INTO t (x) VALUES 3", "Weft did not commit " + foreign.toUri());
+            lake.refuses("DROP TABLE t", "Weft did not commit");
+            assertThat(lake.files()).isEqualTo(files);
+            assertThat(lake.session().column("SELECT x FROM t")).containsExactlyInAnyOrder(1, 2);
+
+            Files.delete(foreign);
+            lake.execute("INSERT INTO t (x) VALUES 3");
+        }
+    }
+
+    @Test
+    void aTableThatAsksForCompressedVersionsGetsTheirNames() throws IOException {
+        try (var lake = Warehouse.attach("zipped", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path version = lake.place("t/metadata/v1.metadata.json");
+            String properties = "\"properties\":{";
+            Files.writeString(
+                    version,
+                    Files.readString(version)
+                            .replace(properties, properties + "\"write.metadata.compression-codec\":\"gzip\","));
+            lake.execute("INSERT INTO t VALUES 2");
+            lake.execute("INSERT INTO t VALUES 3");
+
+            assertThat(lake.files().keySet())
+                    .contains("t/metadata/v3.gz.metadata.json")
+                    .doesNotContain("t/metadata/v3.metadata.json");
+            assertThat(lake.session().column("TABLE t")).containsExactlyInAnyOrder(1, 2, 3);
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEmpty();
+        }
+    }
+
+    @Test
+    void aCommitThatAnotherProgramHasOverwrittenIsNotLostInSilence() throws IOException {
+        try (var lake = Warehouse.attach("overwritten", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            Files.write(
+                    lake.place("t/metadata/v2.metadata.json"),
+                    Files.readAllBytes(lake.place("t/metadata/v1.metadata.json")));
+
+            lake.refuses("TABLE t", "Another program has overwritten");
+        }
+    }
+
+    @Test
+    void aCreationThatIsOvertakenLeavesNoFile() throws IOException {
+        try (var lake = Warehouse.attach("second", "iceberg", "s3")) {
+            var create = heldAt(relay, "PUT \\S*draft", lake, "CREATE TABLE #.t AS SELECT 2 x");
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            relay.release();
+
+            assertThatThrownBy(create::join).hasMessageContaining("Another writer changed the table");
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
+            lake.execute("DROP TABLE t");
+            assertThat(lake.folder().resolve("t")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aSearchForOrphansTakesTheVersionsThatATableHasForgotten() throws IOException {
+        try (var lake = Warehouse.attach("forgetful", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t WITH (max_previous_versions = 1) AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            lake.execute("INSERT INTO t VALUES 3");
+            makeFilesOld(lake);
+            lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
+
+            assertThat(lake.files().keySet())
+                    .filteredOn(path -> path.endsWith(".json"))
+                    .containsExactly("t/metadata/v2.metadata.json", "t/metadata/v3.metadata.json");
+            lake.execute("INSERT INTO t VALUES 4");
+            assertThat(lake.session().column("TABLE t")).containsExactlyInAnyOrder(1, 2, 3, 4);
+        }
+    }
+
+    @Test
+    void aTableThatHasLostItsLatestVersionIsNotReadAtTheOneBefore() throws IOException {
+        try (var lake = Warehouse.attach("beheaded", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            Files.delete(lake.place("t/metadata/v2.metadata.json"));
+
+            lake.refuses("TABLE t", "Metadata not found");
+            lake.refuses("INSERT INTO t VALUES 3", "Metadata not found");
+            lake.execute("DROP TABLE t");
+            assertThat(lake.files()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "parquet"})
+    void aTableCanBeDeletedAndPutBackByHand(String kind) throws IOException {
+        try (var lake = Warehouse.attach("handled", kind, "disk")) {
+            Path table = lake.folder().resolve("t");
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path saved = Files.move(table, lake.folder().resolve("_saved"));
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            lake.execute("CREATE TABLE t AS SELECT 2 x");
+            lake.execute("DROP TABLE t");
+
+            for (int round = 0; round < 2; round++) {
+                Command.run("cp", "-rT", saved.toString(), table.toString()).orThrow();
+                assertThat(lake.session().column("TABLE t")).containsExactly(1);
+                lake.execute("DROP TABLE t");
+                assertThat(table).doesNotExist();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "parquet"})
+    void aCommitWhoseAnswerIsLostIsConfirmed(String kind) throws IOException {
+        try (var lake = Warehouse.attach("unheard", kind, "s3");
+                var network = new HoldingRelay(s3.endpoint())) {
+            lake.execute("CREATE CATALOG unheard_%s USING %1$s WITH (location = '%s'%s)"
+                    .formatted(kind, lake.location(), keys(network.endpoint())));
+            network.loseAnswerOnce(Pattern.compile("PUT \\S*(metadata|_weft_files).json"));
+            lake.execute("CREATE TABLE unheard_%s.main.t AS SELECT 1 x".formatted(kind));
+
+            assertThat(network.hasLostAnswer()).isTrue();
+            assertThat(lake.session().column("TABLE t")).containsExactly(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"iceberg, draft", "iceberg, v1.metadata.json", "parquet, draft", "parquet, _weft_files.json"})
+    void aCreationIsNotConfirmedIfAnotherProgramDeletesItsFiles(String kind, String request) throws IOException {
+        try (var lake = Warehouse.attach("emptied" + request.length(), kind, "s3")) {
+            var create = heldAt(relay, "PUT \\S*" + request, lake, "CREATE TABLE #.t AS SELECT 2 x");
+            Command.run("rm", "-r", lake.folder() + "/t").orThrow();
+            relay.release();
+
+            assertThatThrownBy(create::join).hasMessageContaining("was dropped");
             assertThat(lake.session().column("SHOW TABLES")).isEmpty();
         }
     }
@@ -525,7 +697,7 @@ final class OtherPeoplesFilesTest {
     @Test
     void aCreationOfAnIcebergTableOutlivesARivalThatIsMadeAndDropped() throws IOException {
         try (var lake = Warehouse.attach("rivalled", "iceberg", "s3")) {
-            var create = heldAt(relay, "PUT \\S*v1.metadata.json", lake, "CREATE TABLE #.t AS SELECT 2 x");
+            var create = heldAt(relay, "PUT \\S*draft", lake, "CREATE TABLE #.t AS SELECT 2 x");
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             lake.execute("DROP TABLE t");
             relay.release();
@@ -535,44 +707,40 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    @Test
-    void aCreationThatIsWithdrawnLateSparesTheNextTableOfThatName() throws IOException {
-        try (var lake = Warehouse.attach("withdrawn", "iceberg", "s3");
+    /** A gateway that dies just before it withdraws what it has published late leaves what others see while that request is held back. */
+    @ParameterizedTest
+    @CsvSource({"iceberg, v1.metadata.json", "parquet, _weft_files.json"})
+    void aCreationWhoseFilesWereDeletedIsNeverSeen(String kind, String file) throws IOException {
+        try (var lake = Warehouse.attach("unconfirmed", kind, "s3");
                 var first = new HoldingRelay(relay.endpoint())) {
-            var create = heldAt(first, "PUT \\S*v1.metadata.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
-            Path markerOfADrop = lake.write("t/metadata/.changing-drop-" + UUID.randomUUID(), "");
-            relay.hold(Pattern.compile("DELETE \\S*v1.metadata.json"));
-            first.release();
-            Await.until("the version is about to be withdrawn", relay::isHolding);
-            Files.delete(markerOfADrop);
+            var create = heldAt(first, "PUT \\S*" + file, lake, "CREATE TABLE #.t AS SELECT 1 x");
+            lake.refuses("CREATE TABLE t AS SELECT 2 x", "already exists");
             lake.execute("DROP TABLE t");
-            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
-            relay.release();
+            relay.hold(Pattern.compile("DELETE \\S*" + file));
+            first.release();
+            Await.until("the commit is about to be withdrawn", relay::isHolding);
 
-            assertThatThrownBy(create::join).hasMessageContaining("was dropped");
+            assertThat(lake.session().column("SHOW TABLES"))
+                    .as("a table without its files")
+                    .isEmpty();
+            lake.refuses("TABLE t", "does not exist");
             lake.execute("CREATE TABLE t AS SELECT 42 x");
+            relay.release();
+            assertThatThrownBy(create::join).hasMessageContaining("may or may not");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }
 
-    /** A gateway that dies just before it withdraws the commit leaves what others see while that request is held back. */
     @Test
-    @KnownBug(value = "unconfirmed-table-outlives-its-gateway", failsWith = "a table without its files")
-    void aCreationWhoseFilesWereDeletedIsNeverSeen() throws IOException {
-        try (var lake = Warehouse.attach("unconfirmed", "parquet", "s3");
-                var first = new HoldingRelay(relay.endpoint())) {
-            var create = heldAt(first, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+    void aCreationOfAFolderOfParquetFailsIfARivalHasComeAndGone() throws IOException {
+        try (var lake = Warehouse.attach("rivalled", "parquet", "s3")) {
+            var create = heldAt(relay, "PUT \\S*draft", lake, "CREATE TABLE #.t AS SELECT 1 x");
             lake.execute("CREATE TABLE t AS SELECT 2 x");
             lake.execute("DROP TABLE t");
-            relay.hold(Pattern.compile("DELETE \\S*_weft_files.json"));
-            first.release();
-            Await.until("the commit is about to be withdrawn", relay::isHolding);
-            List<Object> seen = lake.session().column("SHOW TABLES");
-            lake.refuses("TABLE t", "");
             relay.release();
 
-            assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
-            assertThat(seen).as("a table without its files").isEmpty();
+            assertThatThrownBy(create::join).hasMessageContaining("Another statement created");
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
         }
     }
 
@@ -584,9 +752,9 @@ final class OtherPeoplesFilesTest {
             var early = heldAt(second, "PUT \\S*_weft_unfinished", lake, "CREATE TABLE #.t AS SELECT 42 x");
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             var drop = heldAt(relay, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
-            lake.execute("DROP TABLE t");
+            lake.refuses("DROP TABLE t", "does not exist");
             second.release();
-            assertThatThrownBy(early::join).hasMessageContaining("may or may not exist");
+            assertThatThrownBy(early::join).hasMessageContaining("Another statement created");
             relay.release();
             drop.join();
 
@@ -603,7 +771,6 @@ final class OtherPeoplesFilesTest {
                 var second = new HoldingRelay(s3.endpoint())) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             var drop = heldAt(relay, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
-            lake.execute("DROP TABLE t");
             var rival = heldAt(second, "PUT \\S*_weft_unfinished", lake, "CREATE TABLE #.t AS SELECT 2 x");
             lake.execute("CREATE TABLE t AS SELECT 42 x");
             relay.release();
@@ -611,7 +778,8 @@ final class OtherPeoplesFilesTest {
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
 
             second.release();
-            assertThatThrownBy(rival::join).hasMessageContaining("may or may not exist");
+            assertThatThrownBy(rival::join).hasMessageContaining("Another statement created");
+            assertThat(lake.place("t/_weft_files.json")).exists();
             assertThat(lake.session().column("SHOW TABLES")).containsExactly("t");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
             lake.execute("DROP TABLE t");
@@ -620,39 +788,23 @@ final class OtherPeoplesFilesTest {
     }
 
     /** The S3 client repeats the request whose connection broke, so the drop ends well. */
-    @Test
-    void aDeletionThatArrivesAfterItsDropHasEndedSparesTheNextTable() throws IOException {
-        try (var lake = Warehouse.attach("belated", "parquet", "s3");
+    @ParameterizedTest
+    @CsvSource({"iceberg, v1.metadata.json", "iceberg, version-hint.text", "parquet, _weft_files.json"})
+    void aDeletionThatArrivesAfterItsDropHasEndedSparesTheNextTable(String kind, String file) throws IOException {
+        String name = "belated" + file.length() + kind;
+        try (var lake = Warehouse.attach(name, kind, "s3");
                 var network = new HoldingRelay(s3.endpoint())) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
-            lake.execute("CREATE CATALOG belated USING parquet WITH (location = '%s'%s)"
-                    .formatted(lake.location(), keys(network.endpoint())));
-            network.loseOnce(Pattern.compile("DELETE \\S*_weft_files.json"));
-            lake.execute("DROP TABLE belated.main.t");
+            lake.execute("CREATE CATALOG %s USING %s WITH (location = '%s'%s)"
+                    .formatted(name, kind, lake.location(), keys(network.endpoint())));
+            network.loseOnce(Pattern.compile("DELETE \\S*" + file));
+            lake.execute("DROP TABLE %s.main.t".formatted(name));
             lake.execute("CREATE TABLE t AS SELECT 42 x");
+            Map<String, Integer> next = lake.files();
             network.deliverLost();
 
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
-        }
-    }
-
-    @Test
-    void noIcebergTableIsMadeWhileADeletionOfItsFirstVersionCanStillArrive() throws IOException {
-        try (var lake = Warehouse.attach("belated", "iceberg", "s3");
-                var network = new HoldingRelay(s3.endpoint())) {
-            lake.execute("CREATE TABLE t (x integer)");
-            lake.execute("CREATE CATALOG straggling USING iceberg WITH (location = '%s'%s)"
-                    .formatted(lake.location(), keys(network.endpoint())));
-            network.loseOnce(Pattern.compile("DELETE \\S*v1.metadata.json"));
-            lake.execute("DROP TABLE straggling.main.t");
-            lake.refuses("CREATE TABLE t AS SELECT 42 x", "is still being changed");
-            network.deliverLost();
-
-            List<Path> left = filesIn(lake.folder());
-            assertThat(left).singleElement().asString().contains("/.changing-drop-");
-            Files.delete(left.getFirst());
-            lake.execute("CREATE TABLE t AS SELECT 42 x");
-            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+            assertThat(lake.files()).isEqualTo(next);
         }
     }
 
@@ -674,16 +826,19 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    @Test
-    void oneThatCannotSeeWhetherAWriterOvertookItSaysSo() throws IOException {
-        try (var lake = Warehouse.attach("blinded", "iceberg", "s3");
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "parquet"})
+    void oneThatOtherEnginesMayNotSeeYetSaysSoAndIsFinishedLater(String kind) throws IOException {
+        try (var lake = Warehouse.attach("lingering", kind, "s3");
                 var network = new HoldingRelay(s3.endpoint())) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
-            var drop = heldAt(network, "DELETE \\S*v1.metadata.json", lake, "DROP TABLE #.t");
-            network.refuse(Pattern.compile("GET \\S*list-type"));
-            network.release();
+            lake.execute("CREATE CATALOG lingering_%s USING %1$s WITH (location = '%s'%s)"
+                    .formatted(kind, lake.location(), keys(network.endpoint())));
+            network.refuse(Pattern.compile("DELETE \\S*\\.json"));
+            lake.refuses("DROP TABLE lingering_%s.main.t".formatted(kind), "may still see it");
 
-            assertThatThrownBy(drop::join).hasMessageContaining("may or may not have been dropped");
+            assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            assertThat(lake.folder().resolve("t")).doesNotExist();
         }
     }
 
@@ -704,14 +859,20 @@ final class OtherPeoplesFilesTest {
         }
     }
 
+    /** The held drop is like that of a dead gateway. The file is what one left in the data format 2. */
     @Test
-    @KnownBug(value = "dead-change-blocks-an-iceberg-tables-name", failsWith = "is still being changed")
     void norDoesWhatOneLeftInAnIcebergTable() throws IOException {
-        try (var lake = Warehouse.attach("marked", "iceberg", "disk")) {
+        try (var lake = Warehouse.attach("marked", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t (x integer)");
             lake.write("t/metadata/.changing-drop-" + UUID.randomUUID(), "");
-            lake.execute("DROP TABLE t");
-            lake.execute("CREATE TABLE t (x integer)");
+            var drop = heldAt(relay, "DELETE \\S*v1.metadata.json", lake, "DROP TABLE #.t");
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            Map<String, Integer> next = lake.files();
+            relay.release();
+            drop.join();
+
+            assertThat(lake.files()).isEqualTo(next);
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
         }
     }
 
@@ -729,38 +890,13 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    /** The creation is held just before it withdraws its commit, which a slow drop of an earlier table then does for it. */
-    @Test
-    void aSlowWithdrawalTakesNoConfirmedFolderOfParquetWithIt() throws IOException {
-        try (var lake = Warehouse.attach("recalled", "parquet", "s3");
-                var first = new HoldingRelay(relay.endpoint());
-                var dropping = new HoldingRelay(s3.endpoint())) {
-            var create = heldAt(first, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
-            lake.execute("CREATE TABLE t AS SELECT 2 x");
-            var drop = heldAt(dropping, "DELETE \\S*_weft_files.json", lake, "DROP TABLE #.t");
-            lake.execute("DROP TABLE t");
-            relay.hold(Pattern.compile("DELETE \\S*_weft_files.json"));
-            first.release();
-            Await.until("the commit is about to be withdrawn", relay::isHolding);
-            dropping.release();
-            drop.join();
-            lake.execute("CREATE TABLE t AS SELECT 42 x");
-            relay.release();
-            assertThatThrownBy(create::join).hasMessageContaining("may or may not exist");
-
-            assertThat(lake.session().column("TABLE t")).containsExactly(42);
-        }
-    }
-
     @Test
     void aTableBelowAnothersDataKeepsItsFiles() throws IOException {
         try (var lake = Warehouse.attach("nesting", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             lake.execute("CREATE CATALOG below USING iceberg WITH (location = '%s/t/data')".formatted(lake.location()));
             lake.execute("CREATE TABLE below.main.kept AS SELECT 2 x");
-            for (Path file : filesIn(lake.folder())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-            }
+            makeFilesOld(lake);
             for (String deletion : List.of("ALTER TABLE t EXECUTE remove_orphan_files", "DROP TABLE t")) {
                 lake.execute(deletion);
                 assertThat(lake.session().column("TABLE below.main.kept")).containsExactly(2);
@@ -829,7 +965,7 @@ final class OtherPeoplesFilesTest {
     @Test
     void aFileThatAFailedWriteFinishesLateIsNeverRead() throws IOException {
         try (var lake = Warehouse.attach("late", "parquet", "s3")) {
-            var failing = heldAt(relay, "PUT \\S*_weft_files.json", lake, "CREATE TABLE #.t AS SELECT 1 x");
+            var failing = heldAt(relay, "PUT \\S*draft", lake, "CREATE TABLE #.t AS SELECT 1 x");
             Path file = filesIn(lake.folder()).stream()
                     .filter(path -> path.toString().endsWith(".parquet"))
                     .findAny()
@@ -865,9 +1001,7 @@ final class OtherPeoplesFilesTest {
         try (var lake = Warehouse.attach("swept", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             Path bystander = Files.setLastModifiedTime(lake.write("t/march.csv", "a copy"), FileTime.fromMillis(0));
-            Path orphan = Files.setLastModifiedTime(
-                    lake.write("t/data/20260301_100000_00001_abcde-%s.parquet".formatted(UUID.randomUUID()), "left"),
-                    FileTime.fromMillis(0));
+            Path orphan = writeOrphan(lake);
             try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
                 lake.execute(service.attachment("sweeping", keys(s3.endpoint())));
                 lake.execute("ALTER TABLE sweeping.main.t EXECUTE remove_orphan_files");
@@ -932,16 +1066,14 @@ final class OtherPeoplesFilesTest {
         try (var lake = Warehouse.attach("usurped", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             lake.execute("CREATE TABLE successor AS SELECT 2 x");
-            for (Path file : filesIn(lake.folder())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-            }
+            makeFilesOld(lake);
             Map<String, Integer> files = lake.files();
             try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
                 lake.execute(service.attachment("usurped", keys(s3.endpoint())));
                 service.afterListing(
                         () -> service.swap("kept", lake.folder().resolve("successor/metadata/v1.metadata.json")));
 
-                lake.refuses("ALTER TABLE usurped.main.t EXECUTE remove_orphan_files", "Another table took the name");
+                lake.execute("ALTER TABLE usurped.main.t EXECUTE remove_orphan_files");
             }
             assertThat(lake.files()).isEqualTo(files);
         }
@@ -984,13 +1116,13 @@ final class OtherPeoplesFilesTest {
                 lake.execute("DROP TABLE twin_%s.main.t".formatted(name));
 
                 assertThat(lake.files()).isEqualTo(files);
-                assertThat(search).hasMessageContaining("%s.%s writes there too", namespace, table);
+                assertThat(search).hasMessageContainingAll("one table has the names", namespace + "." + table);
             }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {OneTableService.NO_ANSWER, 503, 504})
+    @ValueSource(ints = {OneTableService.NO_ANSWER, 408, 429, 503, 504})
     void aChangeThatItsServiceDoesNotAnswerIsInDoubt(int status) throws IOException {
         String name = "unanswered" + status;
         try (var lake = Warehouse.attach(name, "iceberg", "s3");
@@ -1008,20 +1140,38 @@ final class OtherPeoplesFilesTest {
         }
     }
 
-    @Test
-    void aCommitThatItsServiceAsksToRepeatKeepsItsFiles() throws IOException {
-        try (var lake = Warehouse.attach("repeated", "iceberg", "s3");
-                Sql writer = Sql.connect(cluster.jdbcUrl(0), "repeater")) {
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void aCommitThatItsServiceAsksToRepeatKeepsItsFiles(int status) throws IOException {
+        try (var lake = Warehouse.attach("repeated" + status, "iceberg", "s3");
+                Sql writer = Sql.connect(cluster.jdbcUrl(0), "repeater" + status)) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
-                lake.execute(service.attachment("repeating", keys(s3.endpoint())));
-                service.askToRepeatNextCommit();
-                Throwable failure = catchThrowable(() -> writer.run("UPDATE repeating.main.t SET x = 2"));
+                lake.execute(service.attachment("repeating" + status, keys(s3.endpoint())));
+                service.askToRepeatNextCommit(status);
+                Throwable failure =
+                        catchThrowable(() -> writer.run("UPDATE repeating%d.main.t SET x = 2".formatted(status)));
 
                 assertThat(lake.files().keySet())
                         .filteredOn(path -> path.contains("/snap-"))
                         .hasSize(2);
                 assertThat(failure).hasMessageContaining("may or may not have been made");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 409, 429})
+    void oneThatItsServiceAppliesAndThenRefusesIsMadeOnce(int status) throws IOException {
+        String table = "applying%d.main.t".formatted(status);
+        try (var lake = Warehouse.attach("applied" + status, "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("applying" + status, keys(s3.endpoint())));
+                service.applyNextCommitAndAnswer(status);
+                lake.execute("UPDATE %s SET x = x + 1".formatted(table));
+
+                assertThat(lake.session().column("TABLE " + table)).containsExactly(2);
             }
         }
     }
@@ -1087,12 +1237,13 @@ final class OtherPeoplesFilesTest {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
             Path data = filesIn(lake.folder().resolve("t/data")).getFirst();
             Path version = Files.move(
-                    lake.place("t/metadata/v1.metadata.json"),
+                    lake.place("t/metadata/v2.metadata.json"),
                     lake.place("t/metadata/00000-%s.metadata.json".formatted(UUID.randomUUID())));
             Command.run("cp", "-rT", aside.toString(), lake.folder() + "/t").orThrow();
             try (var service = new OneTableService(version)) {
                 lake.execute(service.attachment("sharing", keys(s3.endpoint())));
-                lake.refuses("ALTER TABLE sharing.main.t EXECUTE remove_orphan_files", "versions of another table");
+                makeFilesOld(lake);
+                lake.execute("ALTER TABLE sharing.main.t EXECUTE remove_orphan_files");
                 lake.execute("DROP TABLE sharing.main.t");
             }
             assertThat(data).doesNotExist();
@@ -1124,9 +1275,7 @@ final class OtherPeoplesFilesTest {
             Command.run("cp", "-r", lake.folder() + "/original", lake.folder() + "/t")
                     .orThrow();
             lake.execute("INSERT INTO original VALUES 2");
-            for (Path file : filesIn(lake.folder())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-            }
+            makeFilesOld(lake);
             Map<String, Integer> both = lake.files();
             lake.execute(glue.attachment(name, keys(s3.endpoint())));
             if (attempt.equals("drop")) {
@@ -1164,7 +1313,8 @@ final class OtherPeoplesFilesTest {
             Map<String, Integer> other = lake.files();
             createLodger(lake);
             lake.execute(glue.attachment("lodging", keys(s3.endpoint())));
-            lake.refuses("ALTER TABLE lodging.main.t EXECUTE remove_orphan_files", "which files are orphans");
+            makeFilesOld(lake);
+            lake.execute("ALTER TABLE lodging.main.t EXECUTE remove_orphan_files");
             lake.execute("DROP TABLE lodging.main.t");
             assertThat(lake.files()).containsAllEntriesOf(other);
         }
@@ -1199,16 +1349,14 @@ final class OtherPeoplesFilesTest {
             createLodger(lake);
             lake.execute(lodger.attachment("lodger_" + way, keys(s3.endpoint())));
             lake.execute("INSERT INTO lodger_%s.main.t VALUES 2".formatted(way));
-            for (Path file : filesIn(lake.folder())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-            }
+            makeFilesOld(lake);
             try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
                 service.alsoList("aside", lake.folder().resolve("aside/metadata/v1.metadata.json"));
                 if (way.equals("service")) {
                     lake.execute(service.attachment("host", keys(s3.endpoint())));
                     lake.execute("USE host.main");
                 }
-                lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "aside writes there too");
+                lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
                 lake.execute("DROP TABLE t");
             }
             assertThat(own).doesNotExist();
@@ -1228,28 +1376,68 @@ final class OtherPeoplesFilesTest {
 
             for (String creation : List.of("CREATE", "CREATE OR REPLACE")) {
                 lake.execute(creation + " TABLE t AS SELECT 1 x");
-                lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "may be another table's data");
+                lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
             }
-            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v2.metadata.json"))) {
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v3.metadata.json"))) {
                 lake.execute(service.attachment("successor", keys(s3.endpoint())));
-                lake.refuses("ALTER TABLE successor.main.t EXECUTE remove_orphan_files", "may be another table's data");
+                lake.execute("ALTER TABLE successor.main.t EXECUTE remove_orphan_files");
             }
             lake.execute("DROP TABLE t");
             assertThat(filesIn(lake.folder().resolve("t/data"))).containsExactly(data);
-
-            Files.move(lake.folder().resolve("_aside"), lake.folder().resolve("aside"));
-            lake.refuses("CREATE TABLE t AS SELECT 1 x", "aside writes there too");
         }
     }
 
     @Test
-    @KnownBug(value = "lodger-outside-the-catalog-is-not-seen", failsWith = "the lodger's data")
     void soDoesASearchForOrphans() throws IOException {
         try (var lake = Warehouse.attach("unseen", "iceberg", "s3")) {
             lake.execute("CREATE TABLE t (x integer)");
             Path data = writeAsUnlistedLodger(lake);
             lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
             assertThat(data).as("the lodger's data").exists();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"expire_snapshots", "drop"})
+    void aCatalogServicesTableKeepsTheFilesThatAnotherProgramWroteForIt(String deletion) throws IOException {
+        String name = "adopting_" + deletion;
+        try (var lake = Warehouse.attach(name, "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            // With another identity, the table is one for which Weft has written nothing.
+            Path version = lake.place("t/metadata/v1.metadata.json");
+            Files.writeString(
+                    version,
+                    Files.readString(version).replaceFirst("(\"table-uuid\":\")[^\"]*", "$1" + UUID.randomUUID()));
+            Set<String> theirs = lake.files().keySet();
+            lake.execute(glue.attachment(name, keys(s3.endpoint())));
+            lake.execute("INSERT INTO %s.main.t VALUES 2".formatted(name));
+            lake.execute("DELETE FROM %s.main.t".formatted(name));
+            lake.execute("INSERT INTO %s.main.t VALUES 3".formatted(name));
+            age(lake);
+            lake.execute((deletion.equals("drop")
+                            ? "DROP TABLE %s.main.t"
+                            : "ALTER TABLE %s.main.t EXECUTE expire_snapshots")
+                    .formatted(name));
+
+            assertThat(lake.files().keySet()).containsAll(theirs);
+            assertThat(filesIn(lake.folder().resolve("t/data"))).hasSize(deletion.equals("drop") ? 1 : 2);
+        }
+    }
+
+    @Test
+    void aServiceThatKnowsAnEarlierVersionOfWeftsTableDeletesNoneOfItsFiles() throws IOException {
+        try (var lake = Warehouse.attach("outgrown", "iceberg", "s3")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute("INSERT INTO t VALUES 2");
+            makeFilesOld(lake);
+            Map<String, Integer> files = lake.files();
+            try (var service = new OneTableService(lake.folder().resolve("t/metadata/v1.metadata.json"))) {
+                lake.execute(service.attachment("outgrown", keys(s3.endpoint())));
+                lake.refuses("ALTER TABLE outgrown.main.t EXECUTE remove_orphan_files", "holds later versions");
+                lake.execute("DROP TABLE outgrown.main.t");
+            }
+            assertThat(lake.files()).isEqualTo(files);
         }
     }
 
@@ -1281,6 +1469,34 @@ final class OtherPeoplesFilesTest {
         Files.move(lake.folder().resolve("aside"), lake.folder().resolve("_aside"));
         return Files.setLastModifiedTime(
                 filesIn(lake.folder().resolve("t/data")).getFirst(), FileTime.fromMillis(0));
+    }
+
+    /** Returns a file that a failed write to the table t has left long ago. */
+    private static Path writeOrphan(Warehouse lake) throws IOException {
+        String written =
+                (String) lake.session().column("SELECT \"$path\" FROM t").getFirst();
+        String name =
+                "20260301_100000_00002_abcde-" + UUID.randomUUID() + written.substring(written.lastIndexOf("-weft-"));
+        return Files.setLastModifiedTime(lake.write("t/data/" + name, "left"), FileTime.fromMillis(0));
+    }
+
+    private static void makeFilesOld(Warehouse lake) throws IOException {
+        for (Path file : filesIn(lake.folder())) {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        }
+    }
+
+    /** Commits as another program does, which keeps the properties of the version that it has read. */
+    private static Path writeForeignVersion(Warehouse lake, String name) throws IOException {
+        String latest = Files.readString(lake.place("t/metadata/version-hint.text"));
+        String text = Files.readString(lake.place("t/metadata/v%s.metadata.json".formatted(latest)))
+                .replace("\"properties\":{", "\"properties\":{\"by\":\"another\",");
+        Path version = lake.place("t/metadata/" + name);
+        try (OutputStream file = Files.newOutputStream(version);
+                OutputStream out = name.contains(".gz") ? new GZIPOutputStream(file) : file) {
+            out.write(text.getBytes(ISO_8859_1));
+        }
+        return version;
     }
 
     /** Makes the snapshots of the table t old enough to expire. */
@@ -1362,17 +1578,14 @@ final class OtherPeoplesFilesTest {
             Files.setLastModifiedTime(left, FileTime.fromMillis(0));
             lake.execute("CREATE TABLE t AS SELECT 1 x");
 
-            lake.refuses("ALTER TABLE t EXECUTE remove_orphan_files", "t/metadata/.found-other-files");
-            Files.delete(lake.place("t/metadata/.found-other-files"));
             lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
-            assertThat(left).doesNotExist();
+            assertThat(left).as("a file that was not written for this table").exists();
             assertThat(lake.session().column("TABLE t")).containsExactly(1);
         }
     }
 
     /** A service's writer first writes the next version, and then asks the service to point to it. This one died between. */
     @Test
-    @KnownBug(value = "folder-shows-a-version-that-its-service-never-committed", failsWith = "the committed rows")
     void aVersionThatItsCatalogServiceNeverCommittedIsNotRead() throws IOException {
         try (var lake = Warehouse.attach("uncommitted", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
@@ -1383,10 +1596,22 @@ final class OtherPeoplesFilesTest {
                 Files.move(file, file.resolveSibling(asAServiceNamesIt));
             }
             Files.delete(lake.folder().resolve("t/metadata/version-hint.text"));
+            lake.refuses("TABLE t", "Only its catalog service");
+            assertThat(lake.session().rows("SELECT * FROM information_schema.columns WHERE table_schema = 'main'"))
+                    .isEmpty();
 
+            String naming = "CREATE OR REPLACE CATALOG %s USING iceberg WITH (location = '%s', \"version.t\" = '#')"
+                    .formatted(lake.name(), lake.location());
+            lake.refuses(naming.replace("#", "00001-0f.metadata.json"), "must be the name of a version's file");
+            Path committed = filesIn(lake.folder()).stream()
+                    .filter(file -> file.getFileName().toString().startsWith("00001-"))
+                    .findAny()
+                    .orElseThrow();
+            lake.execute(naming.replace("#", committed.getFileName().toString()));
             assertThat(lake.session().column("TABLE t"))
                     .as("the committed rows")
                     .containsExactly(1);
+            lake.refuses("INSERT INTO t VALUES 3", "can only be read");
         }
     }
 
@@ -1659,10 +1884,5 @@ final class OtherPeoplesFilesTest {
             return files.filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))
                     .toList();
         }
-    }
-
-    private static String keys(String endpoint) {
-        return ", \"s3.endpoint\" = '%s', \"s3.aws-access-key\" = '%s', \"s3.aws-secret-key\" = '%s'"
-                .formatted(endpoint, S3Server.ACCESS_KEY, S3Server.SECRET_KEY);
     }
 }

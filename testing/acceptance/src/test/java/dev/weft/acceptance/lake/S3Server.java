@@ -44,6 +44,12 @@ final class S3Server implements AutoCloseable {
         return "http://127.0.0.1:" + ports.first();
     }
 
+    /** The properties by which a catalog reaches the server, or a relay to it. They follow others. */
+    static String keys(String endpoint) {
+        return ", \"s3.endpoint\" = '%s', \"s3.aws-access-key\" = '%s', \"s3.aws-secret-key\" = '%s'"
+                .formatted(endpoint, ACCESS_KEY, SECRET_KEY);
+    }
+
     void start() throws IOException {
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin/java").toString(),

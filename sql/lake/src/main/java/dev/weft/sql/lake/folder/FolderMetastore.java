@@ -32,8 +32,6 @@ import java.util.stream.Gatherers;
 
 /** Tells Trino's connectors what a metastore would, by looking at a folder. It has one schema, and keeps nothing of its own. */
 public abstract class FolderMetastore implements HiveMetastore {
-    private static final int LISTINGS_AT_ONCE = 16;
-
     protected final LakeFolder folder;
 
     protected FolderMetastore(LakeFolder folder) {
@@ -64,7 +62,7 @@ public abstract class FolderMetastore implements HiveMetastore {
     public List<TableInfo> getTables(String schema) {
         return tablesIn(schema).entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
-                        LISTINGS_AT_ONCE,
+                        LakeFolder.READS_AT_ONCE,
                         subfolder -> Optional.of(subfolder.getKey()).filter(_ -> mayHoldTable(subfolder.getValue()))))
                 .flatMap(Optional::stream)
                 .map(name -> new TableInfo(new SchemaTableName(schema, name), TableInfo.ExtendedRelationType.TABLE))
@@ -89,7 +87,7 @@ public abstract class FolderMetastore implements HiveMetastore {
     /** Completes the description of the table in a subfolder, or returns nothing if there is none. */
     protected abstract Optional<Table> describe(Location location, Table.Builder table);
 
-    /** Whether a subfolder has any file that makes a table. It is much cheaper than {@link #describe}. */
+    /** Whether a subfolder has any file that makes a table. */
     protected abstract boolean holdsTable(Location location);
 
     /** A subfolder that cannot be listed counts as a table, so that whoever reads it is told what is wrong. */

@@ -22,12 +22,9 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.security.ConnectorIdentity;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -46,6 +43,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** The folder of an attached catalog. Its file system reaches nothing outside the folder, whatever a table's metadata or a link names. */
 public final class LakeFolder implements AutoCloseable {
     public static final String SCHEMA = "main";
+
+    /** How many small files or listings one statement asks a store or a service for at a time. */
+    public static final int READS_AT_ONCE = 16;
 
     private static final ConnectorIdentity IDENTITY = ConnectorIdentity.ofUser("weft");
 
@@ -68,9 +68,12 @@ public final class LakeFolder implements AutoCloseable {
     private final Optional<S3FileSystemFactory> s3;
     private final TrinoFileSystem all;
     private final TrinoFileSystem files;
+    private final boolean isReadOnly;
+    private final ExclusiveWrites exclusive;
 
     public LakeFolder(Map<String, String> properties) {
-        StorageSettings.checkOnly(properties, StorageSettings.LOCATION, "s3.");
+        StorageSettings.checkOnly(properties, StorageSettings.LOCATION, StorageSettings.READ_ONLY, "s3.");
+        isReadOnly = Boolean.parseBoolean(properties.get(StorageSettings.READ_ONLY));
         root = StorageSettings.location(properties);
         s3 = isLocal() ? Optional.empty() : Optional.of(connect(StorageSettings.s3(properties)));
         all = s3.map(factory -> factory.create(IDENTITY))
@@ -85,10 +88,16 @@ public final class LakeFolder implements AutoCloseable {
                                 : Stream.of(arguments)
                                         .map(this::confinedArgument)
                                         .toArray()));
+        exclusive = new ExclusiveWrites(files);
     }
 
     public Location root() {
         return root;
+    }
+
+    /** Whether even a commit that another catalog has left unfinished must be left as it is. */
+    public boolean isReadOnly() {
+        return isReadOnly;
     }
 
     public TrinoFileSystem files() {
@@ -202,24 +211,26 @@ public final class LakeFolder implements AutoCloseable {
     }
 
     /**
-     * Makes a whole file appear at once, unless there is one of that name. Every commit to a folder rests on this.
+     * Makes a whole file appear at once, unless there is one of that name.
      *
      * @return false if the name was taken by other contents
      */
     public boolean publish(Location file, byte[] contents) throws IOException {
-        try {
-            files.newOutputFile(file).createExclusive(contents);
-            return true;
-        } catch (FileAlreadyExistsException _) {
-            // The S3 client repeats a request whose answer was lost, and then finds its own file.
-            return Arrays.equals(read(file), contents);
+        return exclusive.create(file, contents);
+    }
+
+    /** Refuses a server on which {@link #publish} would overwrite a file, and keys that cannot write. It tries that once, in the given folder. */
+    public void checkCanPublishIn(Location folder) {
+        if (!isLocal()) {
+            reach(() -> {
+                exclusive.checkAreHonoured(folder);
+                return null;
+            });
         }
     }
 
-    public byte[] read(Location file) throws IOException {
-        try (InputStream input = files.newInputFile(file).newStream()) {
-            return input.readAllBytes();
-        }
+    public Optional<byte[]> readIfPresent(Location file) {
+        return reach(() -> ExclusiveWrites.readIfPresent(files, file));
     }
 
     /** Reports a failure in one line, which names the folder and the storage's own reason. */

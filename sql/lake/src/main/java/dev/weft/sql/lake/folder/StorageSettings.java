@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** The properties of a catalog that say where its files are and how to reach them. */
 public final class StorageSettings {
     public static final String LOCATION = "location";
+    public static final String READ_ONLY = "read_only";
 
     /** The settings that no statement may give. They name a file or a class on the node, or leave files out of a table. */
     private static final Pattern FORBIDDEN =

@@ -53,9 +53,11 @@ public final class UnsettledWrites {
             return CURRENT.isBound() && request.method() != SdkHttpMethod.GET && request.method() != SdkHttpMethod.HEAD;
         }
 
-        /** A server's error may come from a proxy that has passed the request on. Only the store's own plea to slow down is a refusal. */
+        /** A server's error, a timeout or a 429 may come from a proxy that has passed the request on. Only the store's own plea to slow down is a refusal. */
         private static boolean isFinal(SdkHttpResponse answer) {
             return answer.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR
+                            && answer.statusCode() != HttpStatusCode.REQUEST_TIMEOUT
+                            && answer.statusCode() != HttpStatusCode.THROTTLING
                     || answer.statusCode() == HttpStatusCode.SERVICE_UNAVAILABLE
                             && answer.firstMatchingHeader("x-amz-request-id").isPresent();
         }

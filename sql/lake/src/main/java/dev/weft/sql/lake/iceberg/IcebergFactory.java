@@ -3,6 +3,7 @@ package dev.weft.sql.lake.iceberg;
 import static com.google.inject.multibindings.MapBinder.newMapBinder;
 import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
@@ -16,6 +17,7 @@ import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.RowGroups;
 import dev.weft.sql.lake.folder.StorageSettings;
 import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.tables.attached.TablePointers;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
@@ -73,6 +75,12 @@ public final class IcebergFactory implements ConnectorFactory {
     private static final String TYPE = "iceberg.catalog.type";
     private static final Set<String> SERVICES = Set.of("rest", "hive_metastore", "glue");
 
+    private final TablePointers pointers;
+
+    public IcebergFactory(TablePointers pointers) {
+        this.pointers = pointers;
+    }
+
     @Override
     public String getName() {
         return "iceberg";
@@ -81,9 +89,9 @@ public final class IcebergFactory implements ConnectorFactory {
     @Override
     public Connector create(String catalog, Map<String, String> properties, ConnectorContext engine) {
         ConnectorContext context = Overlay.of(ConnectorContext.class, engine, new PartitionsByBits(engine));
-        // The cache would save reading a table's metadata again; that gain was not measured. It must stay off, because
-        // it goes by names, and a table that is dropped and made again in a folder repeats them. No journal entry
-        // covers it; the nearest is journal/attached-catalogs.md.
+        // The cache would save reading a table's metadata again. It must stay off, because it goes by names, and
+        // another
+        // program's table that is dropped and made again in a folder repeats them. See journal/attached-catalogs.md.
         Map<String, String> settings =
                 new HashMap<>(Map.of("iceberg.metadata-cache.enabled", "false", "bootstrap.quiet", "true"));
         if (properties.containsKey(TYPE)) {
@@ -91,10 +99,12 @@ public final class IcebergFactory implements ConnectorFactory {
                 throw new TrinoException(
                         StandardErrorCode.INVALID_CATALOG_PROPERTY, TYPE + " must be rest, hive_metastore or glue");
             }
-            StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
+            StorageSettings.checkOnly(
+                    properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.", StorageSettings.READ_ONLY);
             settings.putAll(StorageSettings.s3(properties));
             settings.putAll(properties);
-            // More threads would delete files side by side; that gain was not measured. They must stay off, because a
+            settings.remove(StorageSettings.READ_ONLY);
+            // More threads would delete files side by side. They must stay off, because a
             // deletion must be made by the thread that knows whose files it may take. See
             // journal/bugs/catalog-service-deletes-foreign-files.md for whose those are.
             settings.put("iceberg.file-delete-threads", "0");
@@ -103,23 +113,25 @@ public final class IcebergFactory implements ConnectorFactory {
                     IcebergConnectorFactory.createConnector(catalog, settings, context, service, Optional.empty());
             return Overlay.of(Connector.class, connector, new OverService(connector, service));
         }
-        var folder = new LakeFolder(properties);
-        // Unique locations would keep a new table out of an old one's folder, which is no gain in speed. They must stay
-        // off, because here a table is found by its folder's name. No journal entry covers the setting;
-        // journal/attached-catalogs.md has that design.
+        var folder =
+                new LakeFolder(Maps.filterKeys(properties, name -> !name.startsWith(IcebergMetastore.NAMED_VERSION)));
+        var tables = new IcebergMetastore(folder, pointers, properties);
+        // Unique locations would keep a new table out of an old one's folder. They must stay off, because other engines
+        // find a table by its folder's name. See journal/iceberg-pointers.md.
         settings.put("iceberg.unique-table-location", "false");
         Connector connector = IcebergConnectorFactory.createConnector(
-                catalog, settings, context, storage(folder), Optional.of(new IcebergHiveMetastoreModule()));
-        return Overlay.of(Connector.class, connector, new OverFolder(connector, folder, new ConcurrentHashMap<>()));
+                catalog, settings, context, storage(folder, tables), Optional.of(new IcebergHiveMetastoreModule()));
+        return Overlay.of(
+                Connector.class, connector, new OverFolder(connector, folder, tables, new ConcurrentHashMap<>()));
     }
 
-    private static Module storage(LakeFolder folder) {
-        TrinoFileSystem files = withoutOthersFiles(folder);
+    private static Module storage(LakeFolder folder, IcebergMetastore tables) {
+        TrinoFileSystem files = singleFiles(folder);
         return binder -> {
-            binder.bind(LakeFolder.class).toInstance(folder);
+            binder.bind(IcebergMetastore.class).toInstance(tables);
             binder.bind(HiveMetastoreFactory.class)
                     .annotatedWith(RawHiveMetastoreFactory.class)
-                    .toInstance(HiveMetastoreFactory.ofInstance(new IcebergMetastore(folder), false));
+                    .toInstance(HiveMetastoreFactory.ofInstance(tables, false));
             binder.bind(TrinoCatalogFactory.class)
                     .to(TrinoHiveCatalogFactory.class)
                     .asEagerSingleton();
@@ -137,10 +149,13 @@ public final class IcebergFactory implements ConnectorFactory {
         };
     }
 
-    /** The connector lists a table's folder in order to delete the files that no version names, so it is shown only Iceberg's own. */
-    private static TrinoFileSystem withoutOthersFiles(LakeFolder folder) {
+    /** The connector may not touch whole folders. It would also refuse to make a table among what earlier ones have left. */
+    private static TrinoFileSystem singleFiles(LakeFolder folder) {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> switch (method.getName()) {
-            case "listFiles" -> LakeFolder.iterate(new TableFolder(folder, (Location) arguments[0]).possibleOrphans());
+            case "listFiles" ->
+                FolderChanges.VACANT.isBound()
+                        ? LakeFolder.iterate(List.of())
+                        : Overlay.call(folder.files(), method, arguments);
             case "newInputFile", "newOutputFile", "deleteFile", "deleteFiles", "toString", "hashCode", "equals" ->
                 Overlay.call(folder.files(), method, arguments);
             default -> throw FolderMetastore.unsupported();
@@ -169,7 +184,7 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return service.guard(base.getMetadata(session, transaction));
+            return KeptForOthers.explained(service.guard(base.getMetadata(session, transaction)));
         }
 
         @Override
@@ -184,12 +199,16 @@ public final class IcebergFactory implements ConnectorFactory {
         }
     }
 
-    private record OverFolder(Connector base, LakeFolder folder, Map<ConnectorTransactionHandle, FolderChanges> open)
+    private record OverFolder(
+            Connector base,
+            LakeFolder folder,
+            IcebergMetastore tables,
+            Map<ConnectorTransactionHandle, FolderChanges> open)
             implements Connector {
         @Override
         public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
             ConnectorTransactionHandle transaction = base.beginTransaction(level, readOnly, autoCommit);
-            open.put(transaction, new FolderChanges(folder));
+            open.put(transaction, new FolderChanges(folder, tables));
             return transaction;
         }
 

@@ -1,42 +1,81 @@
 package dev.weft.sql.lake.iceberg;
 
+import com.google.common.collect.Maps;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.tables.attached.TablePointers;
 import io.trino.filesystem.Location;
 import io.trino.metastore.Table;
-import io.trino.plugin.iceberg.IcebergErrorCode;
+import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/**
- * Finds the current version of each Iceberg table in a folder. A table whose versions are named {@code v1.metadata.json}
- * and so on is its own catalog, as in Iceberg's Hadoop layout. Any other belongs to a catalog service, and is only read.
- */
+/** Finds each Iceberg table in a folder, and the version at which it is read. */
 final class IcebergMetastore extends FolderMetastore {
-    IcebergMetastore(LakeFolder folder) {
+    /** A catalog's property of this prefix and a table's name holds the table at the version whose file it names. */
+    static final String NAMED_VERSION = "version.";
+
+    private final TablePointers pointers;
+    private final Map<String, String> namedVersions;
+
+    IcebergMetastore(LakeFolder folder, TablePointers pointers, Map<String, String> properties) {
         super(folder);
+        this.pointers = pointers;
+        namedVersions = Map.copyOf(Maps.filterKeys(properties, name -> name.startsWith(NAMED_VERSION)));
+    }
+
+    /** It also looks for the named versions, so that attaching fails if one is misspelt. */
+    @Override
+    public List<String> getAllDatabases() {
+        namedVersions.keySet().forEach(property -> {
+            var home = new TableFolder(folder, folder.locate(property.substring(NAMED_VERSION.length())));
+            if (namedVersion(home)
+                    .filter(VersionFile.in(home).stream()
+                            .map(VersionFile::location)
+                            .toList()::contains)
+                    .isEmpty()) {
+                throw new TrinoException(
+                        StandardErrorCode.INVALID_CATALOG_PROPERTY,
+                        "The property " + property + " must be the name of a version's file in " + home.metadata());
+            }
+        });
+        return super.getAllDatabases();
+    }
+
+    /** The table that has a name, or would have it, for a statement that changes it. */
+    FolderTable toChange(String name) {
+        if (namedVersions.containsKey(NAMED_VERSION + name)) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "This catalog names one version of the table " + name + ", which can only be read");
+        }
+        return named(name);
+    }
+
+    FolderTable named(String name) {
+        return FolderTable.at(folder, folder.locate(name), pointers);
     }
 
     @Override
     protected Optional<Table> describe(Location location, Table.Builder table) {
-        return Optional.ofNullable(new TableFolder(folder, location).versions().lastEntry())
-                .map(latest -> {
-                    if (latest.getValue().size() > 1) {
-                        throw new TrinoException(
-                                IcebergErrorCode.ICEBERG_INVALID_METADATA,
-                                "Only its catalog service knows which of the latest versions in " + location
-                                        + " was committed; attach that service instead");
-                    }
-                    return table.setParameter("table_type", "ICEBERG")
-                            .setParameter(
-                                    "metadata_location",
-                                    latest.getValue().getFirst().toString())
-                            .build();
-                });
+        FolderTable found = FolderTable.at(folder, location, pointers);
+        return namedVersion(found.home())
+                .or(() -> found.look().current().map(VersionFile::location))
+                .map(version -> table.setParameter("table_type", "ICEBERG")
+                        .setParameter("metadata_location", version.toString())
+                        .build());
     }
 
     @Override
     protected boolean holdsTable(Location location) {
-        return new TableFolder(folder, location).holdsTable();
+        return FolderTable.at(folder, location, pointers).exists();
+    }
+
+    /** A service gives the whole path of the file. */
+    private Optional<Location> namedVersion(TableFolder home) {
+        return Optional.ofNullable(namedVersions.get(NAMED_VERSION + home.name()))
+                .map(file -> home.metadata().appendPath(file.substring(file.lastIndexOf('/') + 1)));
     }
 }

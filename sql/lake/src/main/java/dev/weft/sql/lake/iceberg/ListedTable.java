@@ -6,7 +6,6 @@ import io.trino.plugin.iceberg.catalog.rest.TrinoRestCatalog;
 import io.trino.spi.TrinoException;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ConnectorSession;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.function.Supplier;
@@ -56,12 +55,11 @@ record ListedTable(String name, Supplier<Table> loader) {
     private record RestService(SessionCatalog service, SessionCatalog.SessionContext user) {
         static RestService behind(TrinoRestCatalog catalog, ConnectorSession session) {
             try {
-                Field service = TrinoRestCatalog.class.getDeclaredField("restSessionCatalog");
+                Object service = PrivateFields.read(catalog, TrinoRestCatalog.class, "restSessionCatalog");
                 Method user = TrinoRestCatalog.class.getDeclaredMethod("convert", ConnectorSession.class);
-                service.setAccessible(true);
                 user.setAccessible(true);
-                return new RestService((SessionCatalog) service.get(catalog), (SessionCatalog.SessionContext)
-                        user.invoke(catalog, session));
+                return new RestService(
+                        (SessionCatalog) service, (SessionCatalog.SessionContext) user.invoke(catalog, session));
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException(e);
             }

@@ -38,7 +38,6 @@ import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,21 +52,16 @@ import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /**
- * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by folder in
- * three ways, and each is narrowed to what {@link ServedFolder} allows: it drops a table, it searches for orphans, and it removes the
- * folder of a materialized view. It also deletes whatever expired snapshots name, which is narrowed to the table's folder.
+ * Keeps the connector of a catalog service from deleting files that Weft did not write for the named table. The connector deletes by
+ * folder when it drops a table or a materialized view, which is narrowed to what {@link FolderListing} allows. It also deletes whatever
+ * expired snapshots name, which is narrowed to the marked files in the table's folder.
  */
 final class ServedTables extends AbstractConfigurationAwareModule {
-    /** The table whose orphans are sought. Every other listing, such as the check that a folder is empty, must see all files. */
-    private static final ScopedValue<TableMetadata> SEEKING_ORPHANS = ScopedValue.newInstance();
-
-    /** The folder of the table whose snapshots are expiring. */
-    private static final ScopedValue<Location> EXPIRING = ScopedValue.newInstance();
+    /** The table whose snapshots are expiring. */
+    private static final ScopedValue<TableMetadata> EXPIRING = ScopedValue.newInstance();
 
     /** Amazon's S3 Tables keeps each table in a bucket of its own with this ending, which only the service can list or empty. */
     private static final String MANAGED_BUCKET = "--table-s3";
-
-    private static final int READS_AT_ONCE = 8;
 
     /** A table that the service was told to forget, and the files that are its own. */
     private record Forgotten(SchemaTableName name, String identity, TrinoFileSystem files, List<Location> own) {}
@@ -116,15 +110,14 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             if (method.getName().equals("executeTableExecute")
                     && arguments[1] instanceof IcebergTableExecuteHandle execution) {
                 ScopedValue.CallableOp<Object, Throwable> procedure = () -> Overlay.call(metadata, method, arguments);
+                var session = (ConnectorSession) arguments[0];
                 return switch (execution.procedureId()) {
                     case REMOVE_ORPHAN_FILES -> {
-                        var session = (ConnectorSession) arguments[0];
-                        lodgersOf(session, execution).checkNone();
-                        yield ScopedValue.where(SEEKING_ORPHANS, currentVersion(session, execution.schemaTableName()))
-                                .call(procedure);
+                        checkHasOneName(session, execution.schemaTableName());
+                        yield procedure.call();
                     }
                     case EXPIRE_SNAPSHOTS ->
-                        ScopedValue.where(EXPIRING, Location.of(execution.tableLocation()))
+                        ScopedValue.where(EXPIRING, currentVersion(session, execution.schemaTableName()))
                                 .call(procedure);
                     default -> procedure.call();
                 };
@@ -137,24 +130,16 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         return Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (method.getName().equals("deleteDirectory")) {
                 files.deleteFiles(
-                        ServedFolder.ofView(files, (Location) arguments[0]).filesOfOnlyTable());
+                        FolderListing.of(files, (Location) arguments[0]).filesOfOnlyTable());
                 return null;
             }
             if (method.getName().startsWith("deleteFile") && EXPIRING.isBound()) {
-                files.deleteFiles(TableFolder.filesToDelete(arguments).stream()
-                        .filter(file -> ServedFolder.holds(EXPIRING.get(), file))
+                files.deleteFiles(Deletions.filesToDelete(arguments).stream()
+                        .filter(file -> FileMark.of(EXPIRING.get()).isOn(file)
+                                && FolderListing.holds(
+                                        Location.of(EXPIRING.get().location()), file))
                         .toList());
                 return null;
-            }
-            if (method.getName().equals("listFiles") && SEEKING_ORPHANS.isBound()) {
-                // The connector knows which files are in use only for the table that had the name when it began.
-                if (!arguments[0].equals(Location.of(SEEKING_ORPHANS.get().location()))) {
-                    throw new TrinoException(
-                            StandardErrorCode.TRANSACTION_CONFLICT,
-                            "Another table took the name while the statement ran, so no file was deleted");
-                }
-                return LakeFolder.iterate(
-                        ServedFolder.of(files, SEEKING_ORPHANS.get()).filesOfIcebergWriters());
             }
             return Overlay.call(files, method, arguments);
         });
@@ -180,15 +165,22 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
     }
 
-    /** A catalog can be set to find the host although the service spells its name with capitals. */
-    private Lodgers<ListedTable> lodgersOf(ConnectorSession session, IcebergTableExecuteHandle host) {
-        String name = host.schemaTableName().toString();
-        List<ListedTable> others = new ArrayList<>(listedTables(session));
-        others.stream()
-                .filter(table -> table.name().equalsIgnoreCase(name))
-                .max(Comparator.comparing(table -> table.name().equals(name)))
-                .ifPresent(others::remove);
-        return new Lodgers<>(Location.of(host.tableLocation()), others, table -> List.of(table.currentVersion()));
+    /** A table that is registered twice goes on as two, and what one has written since would pass for orphans of the other. */
+    private void checkHasOneName(ConnectorSession session, SchemaTableName name) {
+        Optional<String> identity = Optional.of(FileMark.identityOf(currentVersion(session, name)));
+        List<String> names = listedTables(session).stream()
+                .gather(Gatherers.mapConcurrent(
+                        LakeFolder.READS_AT_ONCE,
+                        table -> Optional.of(table.name())
+                                .filter(_ -> identityOfListed(table).equals(identity))))
+                .flatMap(Optional::stream)
+                .toList();
+        if (names.size() > 1) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Weft cannot tell which files are orphans, because one table has the names "
+                            + String.join(" and ", names));
+        }
     }
 
     private List<ListedTable> listedTables(ConnectorSession session) {
@@ -210,7 +202,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         String usual = Location.of(table.location()).appendPath("metadata").toString();
         return table.metadataFileLocation() != null
                 && Stream.of(usual, table.property(TableFolder.METADATA_PATH, usual))
-                        .noneMatch(folder -> ServedFolder.holdsDirectly(
+                        .noneMatch(folder -> FolderListing.holdsDirectly(
                                 Location.of(folder), Location.of(table.metadataFileLocation())));
     }
 
@@ -251,18 +243,20 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         TableMetadata version = table.operations().current();
         List<Location> own;
         try {
-            own = isCopy(version) ? List.of() : ServedFolder.of(files, version).filesOf(version);
+            own = isCopy(version)
+                    ? List.of()
+                    : FolderListing.of(files, Location.of(version.location())).filesOf(version);
         } catch (IOException e) {
             throw new TrinoException(
                     IcebergErrorCode.ICEBERG_FILESYSTEM_ERROR, "Cannot list the files in " + version.location(), e);
         }
-        if (!identityOf(currentVersion(session, name)).equals(identityOf(version))) {
+        if (!FileMark.identityOf(currentVersion(session, name)).equals(FileMark.identityOf(version))) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,
                     "Another table took the name " + name + " while the statement ran, and was not dropped");
         }
         catalog.unregisterTable(session, name);
-        return Optional.of(new Forgotten(name, identityOf(version), files, own));
+        return Optional.of(new Forgotten(name, FileMark.identityOf(version), files, own));
     }
 
     /** The tables are gone by now, so a failure only leaves their files, and must not be taken for a refusal. */
@@ -272,7 +266,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
         try {
             Set<String> listed = listedTables(session).stream()
-                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, ServedTables::identityOfListed))
+                    .gather(Gatherers.mapConcurrent(LakeFolder.READS_AT_ONCE, ServedTables::identityOfListed))
                     .flatMap(Optional::stream)
                     .collect(Collectors.toSet());
             for (Forgotten table : tables) {
@@ -291,7 +285,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
     /** Returns nothing for a table that is gone, or that is closed to our keys, as the dropped one was not. */
     private static Optional<String> identityOfListed(ListedTable table) {
         try {
-            return Optional.of(identityOf(table.currentVersion()));
+            return Optional.of(FileMark.identityOf(table.currentVersion()));
         } catch (RuntimeException e) {
             if (Throwables.getCausalChain(e).stream()
                     .anyMatch(cause -> cause instanceof TableNotFoundException
@@ -301,11 +295,6 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             }
             throw e;
         }
-    }
-
-    /** The oldest tables have no UUID. */
-    private static String identityOf(TableMetadata table) {
-        return Objects.requireNonNullElse(table.uuid(), table.location());
     }
 
     /** The connector would drop them in its own way. It refuses a schema that has others below it, which is then left as it is. */

@@ -27,8 +27,6 @@ import java.util.stream.Gatherers;
 
 /** Remembers each file's columns, since reading all footers of a large table would take minutes for each statement. */
 final class FileColumns {
-    private static final int READS_AT_ONCE = 16;
-
     /** All catalogs together remember one file for so many bytes of heap. That file takes about 150 of them. */
     private static final int HEAP_BYTES_FOR_A_FILE = 8 << 10;
 
@@ -56,7 +54,7 @@ final class FileColumns {
     /** Visits the files in their order. */
     void forEach(List<FileEntry> files, BiConsumer<FileEntry, Columns> visitor) {
         files.stream()
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, file -> Map.entry(file, columnsIn(file))))
+                .gather(Gatherers.mapConcurrent(LakeFolder.READS_AT_ONCE, file -> Map.entry(file, columnsIn(file))))
                 .forEachOrdered(found -> visitor.accept(found.getKey(), found.getValue()));
     }
 

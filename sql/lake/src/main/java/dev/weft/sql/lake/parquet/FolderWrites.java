@@ -2,12 +2,13 @@ package dev.weft.sql.lake.parquet;
 
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.unload.ParquetOutput;
-import dev.weft.sql.lake.folder.ChangeMarkers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.tables.attached.TablePointer;
+import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.catalog.WeftError;
-import io.airlift.log.Logger;
 import io.airlift.slice.Slice;
 import io.trino.filesystem.Location;
 import io.trino.plugin.hive.HiveStorageFormat;
@@ -43,33 +44,28 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
-/** {@code CREATE TABLE AS} into a new folder. Every node writes files there, and the gateway then publishes their manifest. */
+/**
+ * {@code CREATE TABLE AS} into a new folder. Every node writes files there, and the gateway then commits their manifest.
+ * A creation fails if another table has been made in its folder since it began. So whoever commits or drops a table may delete the
+ * files of all the other writes that it has seen.
+ */
 final class FolderWrites implements ConnectorMetadata {
     /** The changes that this class makes or refuses itself. Hive's own never run. */
     static final Set<String> CHANGES =
             Set.of("beginCreateTable", "finishCreateTable", "createTable", "beginInsert", "dropTable");
 
     private final LakeFolder folder;
+    private final Manifests manifests;
 
     /** The write that has begun and has not tried to commit. */
     private final AtomicReference<FolderSink.Target> unfinished = new AtomicReference<>();
 
-    /** The markers of the drops that were unfinished before that write had any file, and so will delete none of them. */
-    private volatile Set<String> earlierDrops = Set.of();
+    /** The folder's pointer when that write began. */
+    private volatile Optional<TablePointer> atBeginning = Optional.empty();
 
-    /**
-     * What a drop deletes.
-     *
-     * @param markers those of {@link UnfinishedWrites}
-     */
-    private record Contents(
-            Optional<TableFiles.Manifest> manifest,
-            List<Location> files,
-            List<Location> leftovers,
-            Set<Location> markers) {}
-
-    FolderWrites(LakeFolder folder) {
-        this.folder = folder;
+    FolderWrites(Manifests manifests) {
+        this.folder = manifests.folder();
+        this.manifests = manifests;
     }
 
     static TrinoException cannotChange() {
@@ -119,7 +115,14 @@ final class FolderWrites implements ConnectorMetadata {
         }
         table.getColumns().forEach(column -> ParquetMetastore.hiveType(column));
         Location location = folder.locateNew(table.getTable().getTableName());
-        earlierDrops = new ChangeMarkers(folder, location).present();
+        Optional<TablePointer> pointer = manifests.slot(location).read();
+        if (manifests.current(location, pointer).isPresent()) {
+            throw overtaken(location);
+        }
+        folder.checkCanPublishIn(location);
+        pointer.filter(last -> last.state() == TablePointer.State.DROPPING)
+                .ifPresent(dropped -> manifests.carryOutDrop(location, dropped, List.of()));
+        atBeginning = pointer;
         var target = new FolderSink.Target(
                 location.toString(),
                 UUID.randomUUID().toString(),
@@ -142,90 +145,75 @@ final class FolderWrites implements ConnectorMetadata {
         List<String> files = written.stream().map(Slice::toStringUtf8).sorted().toList();
         Set<String> present = pathsIn(table);
         if (!present.containsAll(files)) {
+            pointerIfNotOvertaken(table);
             throw refusal("Files that other nodes wrote to " + table
                     + " cannot be seen here; do all nodes share that folder? Nothing was changed");
         }
         if (unfinished.getAndSet(null) == null) {
             throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended");
         }
+        var manifest = new TableFiles.Manifest(files);
         try {
-            if (!folder.publish(table.appendPath(TableFiles.MANIFEST), Json.toBytes(new TableFiles.Manifest(files)))) {
+            commit(target, manifest);
+        } catch (TrinoException e) {
+            if (!e.getErrorCode().equals(WeftError.OUTCOME_UNKNOWN.toErrorCode())) {
                 unfinished.set(target);
-                throw new TrinoException(
-                        StandardErrorCode.ALREADY_EXISTS, "Another statement created " + table + " first");
             }
-        } catch (IOException e) {
-            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                    "The commit to " + table
-                            + " was interrupted. The table may or may not exist, so look before repeating the statement",
-                    null);
+            throw e;
         }
-        confirm(target, files);
         // Other programs know nothing of the manifest, and would read what failed attempts left.
         files.forEach(present::remove);
         var writes = new UnfinishedWrites(folder, table);
-        Predicate<String> isLeftover = writes.leftovers(Optional.of(new TableFiles.Manifest(files)));
+        Predicate<String> isLeftover = writes.leftovers(Optional.of(manifest));
         String marker = writes.marker(target.write()).fileName();
         delete(table, path -> path.equals(marker) || present.contains(path) && isLeftover.test(path));
         return Optional.empty();
     }
 
-    /**
-     * Another table of this name may have come and gone since the files were last seen, and taken them for its leftovers. A drop
-     * of that table that is still under way may yet delete this one's files or its manifest. A drop that began before this write can
-     * reach only the manifest, which therefore gets a spare.
-     */
-    private void confirm(FolderSink.Target target, List<String> files) {
+    private void commit(FolderSink.Target target, TableFiles.Manifest manifest) {
         Location table = Location.of(target.location());
-        var manifest = new TableFiles.Manifest(files);
+        TablePointers.Slot slot = manifests.slot(table);
+        folder.reach(() -> {
+            folder.files()
+                    .newOutputFile(Manifests.draft(table, target.write()))
+                    .createOrOverwrite(Json.toBytes(manifest));
+            return null;
+        });
+        var commit = TablePointer.live(
+                target.write(), atBeginning.map(TablePointer::version).orElse(0) + 1, target.write());
+        Optional<TablePointer> expected;
+        do {
+            expected = pointerIfNotOvertaken(table);
+        } while (!slot.move(expected, commit));
         try {
-            if (!earlierDrops.isEmpty()) {
-                folder.reach(
-                        () -> folder.publish(TableFiles.spareManifest(table, target.write()), Json.toBytes(manifest)));
-            }
-            boolean isBeingDropped = !earlierDrops.containsAll(new ChangeMarkers(folder, table).present());
-            boolean isWhole = pathsIn(table).containsAll(files);
-            boolean hasRival = !Set.of(manifest).containsAll(TableFiles.manifests(folder, table));
-            if (isWhole && !isBeingDropped && !hasRival && isPublished(table, files)) {
+            if (manifests.publish(table, commit, manifest)) {
                 return;
             }
-            if (!earlierDrops.isEmpty()) {
-                deleteSpareManifest(table, target.write());
-            }
-            if (!isWhole || hasRival) {
-                withdraw(target, files);
-            }
-        } catch (TrinoException e) {
-            Logger.get(FolderWrites.class).warn("Cannot confirm the commit to %s: %s", table, e.getMessage());
+            slot.revert(commit, expected);
+        } catch (IOException | RuntimeException e) {
+            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                    "The commit to %s could not be confirmed (%s). The table may or may not exist, so look before repeating the statement"
+                            .formatted(table, Throwables.getRootCause(e).getMessage()),
+                    null);
         }
-        throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                "The commit to " + table + " could not be confirmed; was a table of that name dropped?"
-                        + " The table may or may not exist, so look before repeating the statement",
-                null);
+        throw overtaken(table);
     }
 
-    /** The marker warns the next table that its manifest may come between the check and the deletion. */
-    private void withdraw(FolderSink.Target target, List<String> files) {
-        Location table = Location.of(target.location());
-        new ChangeMarkers(folder, table).duringDrop(() -> {
-            if (isPublished(table, files)) {
-                folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-                unfinished.set(target);
-            }
-            return null;
-        });
+    /** The drop that the write has found under way may have ended since. */
+    private Optional<TablePointer> pointerIfNotOvertaken(Location table) {
+        Optional<TablePointer> now = manifests.slot(table).read();
+        if (!now.equals(atBeginning)
+                && !now.equals(atBeginning
+                        .filter(last -> !last.isLive())
+                        .map(last -> last.in(TablePointer.State.DROPPED))
+                        .or(() -> atBeginning))) {
+            throw overtaken(table);
+        }
+        return now;
     }
 
-    private void deleteSpareManifest(Location table, String write) {
-        folder.reach(() -> {
-            folder.files().deleteFile(TableFiles.spareManifest(table, write));
-            return null;
-        });
-    }
-
-    private boolean isPublished(Location table, List<String> files) {
-        return TableFiles.read(folder, table.appendPath(TableFiles.MANIFEST))
-                .equals(Optional.of(new TableFiles.Manifest(files)));
+    private static TrinoException overtaken(Location table) {
+        return new TrinoException(StandardErrorCode.ALREADY_EXISTS, "Another statement created " + table + " first");
     }
 
     private Set<String> pathsIn(Location table) {
@@ -259,68 +247,74 @@ final class FolderWrites implements ConnectorMetadata {
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
         Location table = folder.locate(((HiveTableHandle) handle).getTableName());
-        // The folder is listed before the marker is made. So a refusal leaves it untouched, and a write that has seen
-        // the marker is spared.
-        Contents dropped = contentsOf(table);
-        if (!new ChangeMarkers(folder, table).duringDrop(() -> unpublish(table, dropped))) {
-            return;
+        TablePointers.Slot slot = manifests.slot(table);
+        while (true) {
+            Optional<TablePointer> pointer = slot.read();
+            Optional<TableFiles.Manifest> manifest = manifests.current(table, pointer);
+            // The folder is listed before the pointer moves. So a refusal leaves it untouched, and later writes are
+            // spared.
+            List<Location> leftovers = leftoversIn(table, manifest);
+            if (manifest.isEmpty()) {
+                return;
+            }
+            String write = TableFiles.writeOf(manifest.get()).orElseThrow(() -> notWefts(table));
+            // An earlier table may have had a pointer that a restore has forgotten, or none.
+            var dropped = TablePointer.live(
+                            write, pointer.map(TablePointer::version).orElse(1), write)
+                    .in(TablePointer.State.DROPPING);
+            folder.reach(() -> {
+                // Without their manifest the table's own files are leftovers too, should this gateway get no further.
+                new UnfinishedWrites(folder, table).mark(write);
+                return null;
+            });
+            if (slot.move(pointer, dropped)) {
+                carryOutDrop(table, dropped, leftovers);
+                return;
+            }
         }
-        // No other table has files of these names, so a gateway that dies among them need leave no marker of its drop.
-        folder.tidy(table, () -> {
-            folder.files().deleteFiles(dropped.files());
-            folder.files().deleteFiles(dropped.markers());
-            folder.deleteEmptyFolders(table);
-        });
     }
 
-    /** Deletes a table's manifest, or returns false if another statement has dropped that table since its folder was listed. */
-    private boolean unpublish(Location table, Contents contents) throws IOException {
-        if (contents.manifest().isEmpty() || !contents.manifest().equals(TableFiles.manifest(folder, table))) {
-            return false;
+    private void carryOutDrop(Location table, TablePointer dropped, List<Location> leftovers) {
+        try {
+            manifests.carryOutDrop(table, dropped, leftovers);
+        } catch (TrinoException e) {
+            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                    "The table is dropped, but other programs may still see it, until a statement on its name succeeds. "
+                            + e.getMessage(),
+                    e);
         }
-        // These may be of a write that is under way, which can commit as soon as the manifest is gone.
-        folder.files().deleteFiles(contents.leftovers());
-        Optional<String> write = contents.manifest().flatMap(TableFiles::writeOf);
-        if (write.isPresent()) {
-            // Without their manifest the table's own files are leftovers too, should this gateway get no further.
-            new UnfinishedWrites(folder, table).mark(write.get());
-            deleteSpareManifest(table, write.get());
-        }
-        folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
-        return true;
     }
 
-    /** Looks at a table's folder, and refuses unless all that is in it may be deleted. */
-    private Contents contentsOf(Location table) {
-        Optional<TableFiles.Manifest> manifest = TableFiles.manifest(folder, table);
+    /** What other writes have left in a table's folder. It refuses unless all that is there may be deleted. */
+    private List<Location> leftoversIn(Location table, Optional<TableFiles.Manifest> manifest) {
         Set<String> listed = Set.copyOf(manifest.map(TableFiles.Manifest::files).orElse(List.of()));
-        var writes = new UnfinishedWrites(folder, table);
-        Predicate<String> isLeftover = writes.leftovers(manifest);
-        Set<Location> markers = new HashSet<>();
-        List<Location> files = new ArrayList<>();
+        Predicate<String> isLeftover = new UnfinishedWrites(folder, table).leftovers(manifest);
         List<Location> leftovers = new ArrayList<>();
         folder.walk(table, (path, _) -> {
-            if (listed.contains(path)) {
-                files.add(table.appendPath(path));
-            } else if (!listed.isEmpty() && isLeftover.test(path)) {
+            if (listed.contains(path) || path.equals(Manifests.PUBLISHED) || TableFiles.isScratch(path)) {
+                return;
+            }
+            if (isLeftover.test(path) || UnfinishedWrites.isMarker(path) || Manifests.isManifest(path)) {
                 leftovers.add(table.appendPath(path));
-            } else if (UnfinishedWrites.isMarker(path)) {
-                markers.add(table.appendPath(path));
             } else if (TableFiles.isWrittenFor(table, path)) {
                 throw TableFiles.ofUnknownOrigin(table, path);
-            } else if (!TableFiles.isManifest(path) && !TableFiles.isDraft(path) && !ChangeMarkers.isMarker(path)) {
-                throw refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
+            } else {
+                throw notWefts(table);
             }
         });
-        manifest.flatMap(TableFiles::writeOf).map(writes::marker).ifPresent(markers::add);
-        return new Contents(manifest, files, leftovers, markers);
+        return leftovers;
+    }
+
+    private static TrinoException notWefts(Location table) {
+        return refusal(table + " holds files that Weft did not write for it, so Weft does not delete it");
     }
 
     void abandon() {
         FolderSink.Target target = unfinished.getAndSet(null);
         if (target != null) {
             Location table = Location.of(target.location());
-            delete(table, path -> path.startsWith(TableFiles.prefix(table, target.write())));
+            String draft = Manifests.draft(table, target.write()).fileName();
+            delete(table, path -> path.equals(draft) || path.startsWith(TableFiles.prefix(table, target.write())));
         }
     }
 

@@ -22,9 +22,15 @@ final class Listings {
     private final ScopedValue<OfTransaction> calling = ScopedValue.newInstance();
     private final Map<String, OfTransaction> byTransactionOrQuery = new ConcurrentHashMap<>();
     private final LakeFolder folder;
+    private final Manifests manifests;
 
-    Listings(LakeFolder folder) {
-        this.folder = folder;
+    Listings(Manifests manifests) {
+        this.folder = manifests.folder();
+        this.manifests = manifests;
+    }
+
+    Manifests manifests() {
+        return manifests;
     }
 
     OfTransaction begin() {
@@ -75,7 +81,7 @@ final class Listings {
         }
 
         private TableListing of(Location table) {
-            return tables.computeIfAbsent(table, _ -> new TableListing(folder, table));
+            return tables.computeIfAbsent(table, _ -> new TableListing(manifests, table));
         }
     }
 }

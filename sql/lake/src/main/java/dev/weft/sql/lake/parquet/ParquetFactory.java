@@ -5,6 +5,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.SafeOperations;
 import dev.weft.sql.spi.Overlay;
+import dev.weft.sql.tables.attached.TablePointers;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
@@ -47,13 +48,19 @@ public final class ParquetFactory implements ConnectorFactory {
             "PARQUET",
             "hive.parquet.time-zone",
             "UTC",
-            // These two caches, of statistics and of listings, would save looking at a folder again; that gain was not
-            // measured. They are always off, and no reason was recorded, nor a case for turning them on. The nearest
-            // entry is journal/attached-catalogs.md, by which the folder's metastore keeps nothing.
+            // These two caches, of statistics and of listings, would save looking at a folder again. They must stay
+            // off,
+            // because other programs change a folder unannounced. See journal/attached-catalogs.md.
             "hive.metastore-stats-cache-ttl",
             "0s",
             "hive.per-transaction-file-status-cache.max-retained-size",
             "0B");
+
+    private final TablePointers pointers;
+
+    public ParquetFactory(TablePointers pointers) {
+        this.pointers = pointers;
+    }
 
     @Override
     public String getName() {
@@ -68,7 +75,7 @@ public final class ParquetFactory implements ConnectorFactory {
                 "hive.timestamp-precision",
                 properties.getOrDefault(PRECISION, "nanoseconds").toUpperCase(Locale.ROOT));
         var folder = new LakeFolder(Maps.filterKeys(properties, name -> !name.equals(PRECISION)));
-        var listings = new Listings(folder);
+        var listings = new Listings(new Manifests(folder, pointers));
         Connector hive = HiveConnectorFactory.createConnector(
                 catalog,
                 settings,
@@ -111,7 +118,7 @@ public final class ParquetFactory implements ConnectorFactory {
         @Override
         public ConnectorTransactionHandle beginTransaction(IsolationLevel level, boolean readOnly, boolean autoCommit) {
             ConnectorTransactionHandle transaction = hive.beginTransaction(level, readOnly, autoCommit);
-            open.put(transaction, new OpenTransaction(new FolderWrites(folder), listings.begin()));
+            open.put(transaction, new OpenTransaction(new FolderWrites(listings.manifests()), listings.begin()));
             return transaction;
         }
 

@@ -88,7 +88,7 @@ final class ParquetMetastore extends FolderMetastore {
 
     @Override
     protected boolean holdsTable(Location location) {
-        return TableFiles.anyCommitted(folder, location);
+        return TableFiles.anyCommitted(listings.manifests(), location);
     }
 
     /** The connector does the filtering. */

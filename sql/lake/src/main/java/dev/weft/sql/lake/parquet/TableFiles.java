@@ -3,7 +3,6 @@ package dev.weft.sql.lake.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.weft.cluster.base.Json;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
@@ -29,17 +28,7 @@ import java.util.stream.Stream;
  * written for, and {@link UnfinishedWrites} which writes never committed, so that another table's file is not mistaken for such a leftover.
  */
 final class TableFiles {
-    static final String MANIFEST = "_weft_files.json";
-
-    /**
-     * A table that is made while a drop of an earlier one is unfinished has a spare manifest in this folder, under a name of its own. The
-     * gateway of that drop may only be paused, and may yet delete {@link #MANIFEST}.
-     */
-    private static final String SPARES = "_weft_spare";
-
-    private static final Pattern SPARE = Pattern.compile(SPARES + "/[-0-9a-f]{36}\\.json");
-
-    /** The groups are the folder's mark, which earlier releases did not write, and the statement's. */
+    /** The groups are the folder's mark, which the data format 1 lacks, and the statement's. */
     private static final Pattern WEFTS_FILE =
             Pattern.compile("weft-(?:([0-9a-f]{16})-)?([-0-9a-f]{36})-[-0-9a-f]{36}\\.parquet");
 
@@ -63,17 +52,9 @@ final class TableFiles {
         return "weft-" + mark(table) + "-" + write + "-";
     }
 
-    static Location spareManifest(Location table, String write) {
-        return table.appendPath(SPARES).appendPath(write + ".json");
-    }
-
-    static boolean isManifest(String path) {
-        return path.equals(MANIFEST) || SPARE.matcher(path).matches();
-    }
-
-    /** Whether a file is a manifest that is being written to a file system, or that a gateway died over. */
-    static boolean isDraft(String path) {
-        return path.matches("(" + SPARES + "/)?\\.[-0-9a-f]{36}");
+    /** Whether a file is one that Weft writes for a moment, or that a gateway died over, and that holds nothing of a table. */
+    static boolean isScratch(String path) {
+        return path.matches("(_weft_spare/)?\\.(changing-[-\\w]*)?[-0-9a-f]{36}");
     }
 
     static boolean isWrittenFor(Location table, String path) {
@@ -105,13 +86,14 @@ final class TableFiles {
     }
 
     /** The data files of a table, by their paths from its folder. It is the whole table as of one moment, nothing, or an error. */
-    static SortedMap<String, FileEntry> list(LakeFolder folder, Location table) {
-        Optional<Manifest> manifest = manifest(folder, table);
+    static SortedMap<String, FileEntry> list(Manifests manifests, Location table) {
+        LakeFolder folder = manifests.folder();
+        Optional<Manifest> manifest = manifests.current(table);
         try {
             return list(folder, table, manifest);
         } catch (TrinoException e) {
             // A commit during the listing takes away the marker that explained its files.
-            Optional<Manifest> newer = manifest(folder, table);
+            Optional<Manifest> newer = manifests.current(table);
             if (newer.equals(manifest)) {
                 throw e;
             }
@@ -145,7 +127,8 @@ final class TableFiles {
             }
         });
         if (!unseen.isEmpty()) {
-            throw refusal(table + " lacks the file " + Collections.min(unseen) + ", which " + MANIFEST + " lists");
+            throw refusal(
+                    table + " lacks the file " + Collections.min(unseen) + ", which " + Manifests.PUBLISHED + " lists");
         }
         if (manifest.isEmpty() && !files.isEmpty() && !leftovers.isEmpty()) {
             throw ofUnknownOrigin(table, leftovers.getFirst());
@@ -154,10 +137,10 @@ final class TableFiles {
     }
 
     /** Whether a table's folder has a manifest, or data that no unfinished write has left. */
-    static boolean anyCommitted(LakeFolder folder, Location table) {
-        Predicate<String> isLeftover = new UnfinishedWrites(folder, table).leftovers(Optional.empty());
-        return folder.anyFile(
-                table, (path, entry) -> isManifest(path) || isData(path, entry) && !isLeftover.test(path));
+    static boolean anyCommitted(Manifests manifests, Location table) {
+        Predicate<String> isLeftover = new UnfinishedWrites(manifests.folder(), table).leftovers(Optional.empty());
+        return manifests.current(table).isPresent()
+                || manifests.folder().anyFile(table, (path, entry) -> isData(path, entry) && !isLeftover.test(path));
     }
 
     /** Refuses a location that is itself a table of another format, or a part of one, since its subfolders would pass for tables. */
@@ -173,34 +156,6 @@ final class TableFiles {
                 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
     }
 
-    /** A table's manifest, or its spare. Two that differ are of rival creations, of which at least one is being withdrawn. */
-    static Optional<Manifest> manifest(LakeFolder folder, Location table) {
-        Set<Manifest> found = manifests(folder, table);
-        if (found.size() > 1) {
-            throw refusal(table + " has manifests of two tables, in " + MANIFEST + " and " + SPARES
-                    + ". Try again; if a gateway died while it created one of them, delete that one's manifest");
-        }
-        return found.stream().findAny();
-    }
-
-    /** The spares are looked for last, since one is written after its manifest and before that can be lost. */
-    static Set<Manifest> manifests(LakeFolder folder, Location table) {
-        Set<Manifest> found = new HashSet<>();
-        read(folder, table.appendPath(MANIFEST)).ifPresent(found::add);
-        folder.walk(table.appendPath(SPARES), (name, spare) -> {
-            if (isManifest(SPARES + "/" + name)) {
-                read(folder, spare.location()).ifPresent(found::add);
-            }
-        });
-        return found;
-    }
-
-    static Optional<Manifest> read(LakeFolder folder, Location manifest) {
-        return folder.reach(() -> folder.files().newInputFile(manifest).exists()
-                ? Optional.of(Json.read(folder.read(manifest), Manifest.class))
-                : Optional.empty());
-    }
-
     private static TrinoException otherFormat(Location table) {
         return refusal(
                 table
@@ -209,7 +164,7 @@ final class TableFiles {
 
     static TrinoException ofUnknownOrigin(Location table, String path) {
         return refusal(
-                "Weft wrote " + table.appendPath(path) + ", but no " + MANIFEST
+                "Weft wrote " + table.appendPath(path) + ", but no " + Manifests.PUBLISHED
                         + " there lists it; delete it if a failed statement left it, or rename it if its rows belong to the table");
     }
 

@@ -3,7 +3,6 @@ package dev.weft.sql.lake.parquet;
 import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
 import dev.weft.sql.io.load.FolderNames;
-import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import io.trino.metastore.Partitions;
@@ -25,9 +24,9 @@ final class TableListing {
     private final Map<String, List<FileEntry>> filesByPath = new TreeMap<>();
     private final Map<String, String> pathsByName = new TreeMap<>();
 
-    TableListing(LakeFolder folder, Location table) {
+    TableListing(Manifests manifests, Location table) {
         this.table = table;
-        TableFiles.list(folder, table)
+        TableFiles.list(manifests, table)
                 .forEach((path, file) -> filesByPath
                         .computeIfAbsent(partitionOf(path), _ -> new ArrayList<>())
                         .add(file));

@@ -65,8 +65,9 @@ final class LakeFolderTest {
         Files.createSymbolicLink(dir.resolve("lake/door"), dir);
         Files.createSymbolicLink(dir.resolve("lake/hint"), secret);
 
-        assertThatThrownBy(() -> lake.read(at("hint"))).hasMessageContaining("symbolic link");
-        assertThatThrownBy(() -> lake.read(at("door/secret"))).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> lake.readIfPresent(at("hint")).orElseThrow()).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> lake.readIfPresent(at("door/secret")).orElseThrow())
+                .hasMessageContaining("symbolic link");
         assertThatThrownBy(() -> lake.files().deleteFile(at("door/secret"))).hasMessageContaining("symbolic link");
         assertThatThrownBy(() -> lake.publish(at("door/new"), new byte[1])).hasMessageContaining("symbolic link");
         lake.files().newOutputFile(at("hint")).createOrOverwrite(new byte[1]);
@@ -78,7 +79,8 @@ final class LakeFolderTest {
         Files.writeString(dir.resolve("secret"), "canary");
         Files.delete(dir.resolve("lake"));
         Files.createSymbolicLink(dir.resolve("lake"), dir);
-        assertThatThrownBy(() -> lake.read(at("secret"))).hasMessageContaining("attach it again");
+        assertThatThrownBy(() -> lake.readIfPresent(at("secret")).orElseThrow())
+                .hasMessageContaining("attach it again");
     }
 
     @Test
@@ -108,7 +110,7 @@ final class LakeFolderTest {
     void aNameIsPublishedOnlyOnce() throws IOException {
         assertThat(lake.publish(at("t/metadata/v1"), new byte[] {1})).isTrue();
         assertThat(lake.publish(at("t/metadata/v1"), new byte[] {2})).isFalse();
-        assertThat(lake.read(at("t/metadata/v1"))).containsExactly(1);
+        assertThat(lake.readIfPresent(at("t/metadata/v1")).orElseThrow()).containsExactly(1);
         assertThatThrownBy(() -> lake.publish(at("t/metadata/" + "long".repeat(100)), new byte[1]))
                 .isInstanceOf(FileSystemException.class);
     }
@@ -119,7 +121,7 @@ final class LakeFolderTest {
         var bytes = new byte[300_000];
         random.nextBytes(bytes);
         lake.publish(at("file"), bytes);
-        assertThat(lake.read(at("file"))).isEqualTo(bytes);
+        assertThat(lake.readIfPresent(at("file")).orElseThrow()).isEqualTo(bytes);
         try (TrinoInputStream input = lake.files().newInputFile(at("file")).newStream()) {
             input.seek(7);
             assertThat(input.read()).isEqualTo(bytes[7] & 0xff);

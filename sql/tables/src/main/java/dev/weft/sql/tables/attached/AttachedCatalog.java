@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Tables that live outside Weft, under one name.
@@ -12,6 +13,9 @@ import java.util.Optional;
  * @param properties as the administrator gave them, except that the credentials among them are encrypted
  */
 public record AttachedCatalog(int format, String name, String connector, Map<String, String> properties) {
+    /** The properties of a table in such a catalog that choose where its files go. */
+    public static final Set<String> PLACES = Set.of("location", "data_location");
+
     private static final String PREFIX = "attached/";
     private static final int FORMAT = 1;
 

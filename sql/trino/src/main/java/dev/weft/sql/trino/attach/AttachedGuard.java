@@ -6,13 +6,13 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSecurityContext;
 import io.trino.spi.connector.SchemaTableName;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The rules of access within an attached catalog. Grants cover the whole catalog. Whatever is not named here is for
@@ -24,8 +24,6 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
             "checkCanCreateViewWithSelectFromColumns", Privilege.SELECT,
             "checkCanCreateTable", Privilege.CREATE,
             "checkCanInsertIntoTable", Privilege.INSERT);
-
-    private static final Set<String> PLACES = Set.of("location", "data_location");
 
     static ConnectorAccessControl of(String catalog, boolean readOnly, Access access) {
         return Reflection.newProxy(ConnectorAccessControl.class, new AttachedGuard(catalog, readOnly, access));
@@ -76,7 +74,7 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
 
     /** Without a property, the connector puts the name into the table's path as it is. */
     private static boolean choosesPlace(SchemaTableName table, Map<?, ?> properties) {
-        return PLACES.stream().anyMatch(properties::containsKey)
+        return AttachedCatalog.PLACES.stream().anyMatch(properties::containsKey)
                 || table.toString().contains("/");
     }
 }

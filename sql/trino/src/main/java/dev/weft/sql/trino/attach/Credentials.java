@@ -112,7 +112,8 @@ public final class Credentials {
 
     /** Whether a property's value is known to be no credential. An address may have a password before an at sign. */
     public static boolean isPublic(String name, String value) {
-        return PUBLIC.contains(name) && !value.contains("@");
+        return (PUBLIC.contains(name) || (name.startsWith("version.") && value.contains(".metadata.json")))
+                && !value.contains("@");
     }
 
     /** The form in which a property may be kept and shown. */

@@ -9,6 +9,7 @@ import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.attached.AttachedCatalog;
+import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import io.trino.connector.CatalogConnector;
 import io.trino.connector.CatalogFactory;
@@ -40,7 +41,6 @@ import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -55,12 +55,15 @@ public final class LakeConnectors implements Plugin {
     private final Access access;
     private final Credentials credentials;
     private final WriteOutcomes outcomes;
+    private final TablePointers pointers;
     private final Path nodeFolder;
     private final Supplier<Map<String, ConnectorFactory>> factories = Suppliers.memoize(this::load);
     private final LakeClassLoader loader = new LakeClassLoader();
     private volatile Injector trino;
 
-    public LakeConnectors(Access access, Credentials credentials, WriteOutcomes outcomes, Path nodeFolder) {
+    public LakeConnectors(
+            Access access, Credentials credentials, WriteOutcomes outcomes, TablePointers pointers, Path nodeFolder) {
+        this.pointers = pointers;
         this.nodeFolder = nodeFolder;
         this.access = access;
         this.credentials = credentials;
@@ -122,7 +125,8 @@ public final class LakeConnectors implements Plugin {
 
     private Map<String, ConnectorFactory> load() {
         try {
-            Plugin plugin = (Plugin) loader.loadClass(PLUGIN).getConstructor().newInstance();
+            Plugin plugin = (Plugin)
+                    loader.loadClass(PLUGIN).getConstructor(TablePointers.class).newInstance(pointers);
             trino.getInstance(PluginInstaller.class).installPlugin(new Plugin() {
                 @Override
                 public Set<Class<?>> getFunctions() {
@@ -174,8 +178,8 @@ public final class LakeConnectors implements Plugin {
             // With read_only, Weft changes nothing in the catalog, even for an administrator. That is a safeguard. It
             // is off so that tables can be written. Set it for files that belong to someone else. See
             // docs/attached-catalogs.md.
-            boolean readOnly =
-                    !"false".equalsIgnoreCase(Objects.requireNonNullElse(plain.remove("read_only"), "false"));
+            boolean readOnly = !"false".equalsIgnoreCase(plain.getOrDefault("read_only", "false"));
+            plain.put("read_only", String.valueOf(readOnly));
             checkIsApartFromNode(plain.getOrDefault("location", "").replaceFirst("^file:/*", "/"));
             ConnectorFactory factory = factories.get().get(name);
             try (var _ = new ThreadContextClassLoader(factory.getClass().getClassLoader())) {

@@ -3,14 +3,12 @@ package dev.weft.sql.trino.mend;
 import com.google.common.collect.Maps;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
-import java.util.Set;
 
 /** A table that is made {@code LIKE} another inherits its folders with its properties, and no check of rights sees them. */
 public final class CreationMends {
-    private static final Set<String> PLACES = Set.of("location", "data_location");
-
     private CreationMends() {}
 
     @Fault(
@@ -21,6 +19,6 @@ public final class CreationMends {
     @Mend("execution/CreateTableTask.combineProperties")
     public static Object properties(MethodHandle original, Object named, Object own, Map<String, Object> inherited)
             throws Throwable {
-        return original.invoke(named, own, Maps.filterKeys(inherited, key -> !PLACES.contains(key)));
+        return original.invoke(named, own, Maps.filterKeys(inherited, key -> !AttachedCatalog.PLACES.contains(key)));
     }
 }

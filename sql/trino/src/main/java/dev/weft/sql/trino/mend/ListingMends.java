@@ -2,7 +2,6 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.StandardErrorCode.UNSUPPORTED_TABLE_TYPE;
 
-import com.google.common.base.Throwables;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.Session;
@@ -130,15 +129,6 @@ public final class ListingMends {
     private static boolean showsNoTable(RuntimeException failure) {
         return failure instanceof TrinoException known
                 && (known.getErrorCode().getType() == ErrorType.USER_ERROR
-                        || known.getErrorCode().equals(UNSUPPORTED_TABLE_TYPE.toErrorCode())
-                        || isKeptForOthers(known));
-    }
-
-    /** A catalog service also lists other engines' views, and tables that are closed to our keys. Its classes are of another loader. */
-    private static boolean isKeptForOthers(TrinoException failure) {
-        return failure.getErrorCode().getName().equals("ICEBERG_UNSUPPORTED_VIEW_DIALECT")
-                || Throwables.getCausalChain(failure).stream()
-                        .anyMatch(cause ->
-                                cause.getClass().getName().equals("org.apache.iceberg.exceptions.ForbiddenException"));
+                        || known.getErrorCode().equals(UNSUPPORTED_TABLE_TYPE.toErrorCode()));
     }
 }

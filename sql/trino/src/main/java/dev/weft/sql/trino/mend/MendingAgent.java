@@ -61,8 +61,14 @@ public final class MendingAgent implements ClassFileTransformer {
     private static final List<String> LAKE_PACKAGES =
             List.of("io/trino/orc/", "io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
-    private static final List<String> LAKE_CLASSES =
-            List.of("IcebergMends", "OrcMends", "ReplacementMends", "SchemaMends", "ServiceMends", "TruncationMends");
+    private static final List<String> LAKE_CLASSES = List.of(
+            "IcebergMends",
+            "NamingMends",
+            "OrcMends",
+            "ReplacementMends",
+            "SchemaMends",
+            "ServiceMends",
+            "TruncationMends");
 
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
 

@@ -1,0 +1,153 @@
+package dev.weft.sql.lake.iceberg;
+
+import dev.weft.sql.lake.folder.LakeFolder;
+import io.trino.filesystem.FileEntry;
+import io.trino.filesystem.FileIterator;
+import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/**
+ * One listing of the folder of an Iceberg table, which says what may be deleted there. Other tables and other programs can have files
+ * in the same folder, so that is only what bears the table's {@link FileMark}, and versions of the table.
+ *
+ * @param entries the files below the folder, by their paths from there
+ */
+record FolderListing(TrinoFileSystem files, Location location, Map<String, FileEntry> entries) {
+    static FolderListing of(TrinoFileSystem files, Location location) throws IOException {
+        int prefix = location.path().isEmpty()
+                ? 0
+                : location.path().replaceFirst("/?$", "/").length();
+        Map<String, FileEntry> entries = new HashMap<>();
+        for (FileIterator found = files.listFiles(location); found.hasNext(); ) {
+            FileEntry entry = found.next();
+            entries.put(entry.location().path().substring(prefix), entry);
+        }
+        return new FolderListing(files, location, entries);
+    }
+
+    /** Whether a file is below a folder. Programs write the same bucket as s3://, s3a:// or s3n://. */
+    static boolean holds(Location folder, Location file) {
+        return file.host().equals(folder.host())
+                && ("/" + file.path()).startsWith(("/" + folder.path()).replaceFirst("/*$", "/"));
+    }
+
+    static boolean holdsDirectly(Location folder, Location file) {
+        return holds(folder, file) && holds(file.parentDirectory(), folder.appendPath(file.fileName()));
+    }
+
+    /** The files that a search for orphans may delete, if the table does not name them. */
+    List<FileEntry> possibleOrphansOf(TableMetadata table) {
+        List<FileEntry> own = new ArrayList<>(FileMark.of(table).among(entries));
+        List<String> remembered = table.previousFiles().stream()
+                .map(previous -> Location.of(previous.file()).fileName())
+                .toList();
+        // Weft never gives a number twice, so it is safe to delete the versions that the table no longer remembers.
+        Stamp.on(table)
+                .ifPresent(stamp -> versions()
+                        .filter(version -> version.isByNumber()
+                                && version.number() < stamp.version()
+                                && !remembered.contains(version.location().fileName())
+                                && isOf(table, version))
+                        .forEach(version -> own.add(entries.get(pathOf(version)))));
+        return own;
+    }
+
+    /** Refuses to judge a folder by a version that a catalog service has, if Weft has gone on from that. */
+    void checkIsUpToDate(TableMetadata table) {
+        if (hasGoneOnFrom(table)) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    location
+                            + " holds later versions of the table than its service knows, so Weft cannot tell which files are orphans");
+        }
+    }
+
+    /**
+     * What goes with a table that a catalog service has forgotten. Its versions stay if they name a file that another program wrote,
+     * since they are all that tells whose that file is.
+     */
+    List<Location> filesOf(TableMetadata table) {
+        FileMark mark = FileMark.of(table);
+        List<Location> own = new ArrayList<>(
+                mark.among(entries).stream().map(FileEntry::location).toList());
+        if (own.isEmpty() || hasGoneOnFrom(table)) {
+            return List.of();
+        }
+        if (Deletions.filesNamedBy(table, files).stream()
+                .allMatch(file -> mark.isOn(file) || VersionFile.at(file).isPresent())) {
+            List<Location> versions = versions()
+                    .gather(Gatherers.mapConcurrent(
+                            LakeFolder.READS_AT_ONCE,
+                            version -> Optional.of(version.location()).filter(_ -> isOf(table, version))))
+                    .flatMap(Optional::stream)
+                    .toList();
+            own.addAll(versions);
+            if (versions.size() == versions().count()) {
+                Optional.ofNullable(entries.get("metadata/" + VersionHint.NAME))
+                        .ifPresent(hint -> own.add(hint.location()));
+            }
+        }
+        return own;
+    }
+
+    /** The files of the one table whose versions are here, or none if there may be several. */
+    List<Location> filesOfOnlyTable() {
+        List<Optional<TableMetadata>> all = versions()
+                .gather(Gatherers.mapConcurrent(LakeFolder.READS_AT_ONCE, this::read))
+                .toList();
+        if (all.stream().map(table -> table.map(FileMark::of)).distinct().count() > 1) {
+            return List.of();
+        }
+        return all.stream()
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingLong(TableMetadata::lastUpdatedMillis))
+                .map(this::filesOf)
+                .orElse(List.of());
+    }
+
+    /** A table of Weft's may have been registered with a service at one of its versions, which knows nothing of the later ones. */
+    private boolean hasGoneOnFrom(TableMetadata table) {
+        return Stamp.on(table)
+                .filter(stamp -> versions()
+                        .anyMatch(version ->
+                                version.isByNumber() && version.number() > stamp.version() && isOf(table, version)))
+                .isPresent();
+    }
+
+    private Stream<VersionFile> versions() {
+        return entries.entrySet().stream()
+                .filter(file -> file.getKey().matches("metadata/[^/]*"))
+                .flatMap(file -> VersionFile.at(file.getValue().location()).stream());
+    }
+
+    private static String pathOf(VersionFile version) {
+        return "metadata/" + version.location().fileName();
+    }
+
+    private boolean isOf(TableMetadata table, VersionFile version) {
+        return read(version).map(FileMark::of).equals(Optional.of(FileMark.of(table)));
+    }
+
+    /** A version that cannot be read may be anyone's. */
+    private Optional<TableMetadata> read(VersionFile version) {
+        try {
+            return Optional.of(TableMetadataParser.read(
+                    Deletions.io(files), version.location().toString()));
+        } catch (RuntimeException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package dev.weft.sql.lake.iceberg;
+
+import dev.weft.sql.tables.attached.TablePointer;
+import io.trino.filesystem.Location;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * What a folder's pointer and a later listing of its versions say together: which version is read, and whether Weft may commit the
+ * next. The pointer may be behind, as after a restore, or be of a table that is gone. Nothing here changes either.
+ */
+final class Standing {
+    private final TableFolder home;
+    private final String family;
+    private final Optional<TablePointer> pointer;
+    private final List<VersionFile> versions;
+    private final Map<VersionFile, Optional<TableMetadata>> contents = new HashMap<>();
+
+    Standing(TableFolder home, String family, Optional<TablePointer> pointer, List<VersionFile> versions) {
+        this.home = home;
+        this.family = family;
+        this.pointer = pointer;
+        this.versions = versions;
+    }
+
+    Optional<TablePointer> pointer() {
+        return pointer;
+    }
+
+    List<VersionFile> versions() {
+        return versions;
+    }
+
+    String family() {
+        return family;
+    }
+
+    boolean holdsTable() {
+        return !versions.isEmpty() && !isOfDroppedTable(versions.getLast());
+    }
+
+    /** The version to read. It throws if only a catalog service could tell which that is. */
+    Optional<VersionFile> current() {
+        if (!holdsTable()) {
+            return Optional.empty();
+        }
+        VersionFile last = versions.getLast();
+        if (stranger().isPresent()) {
+            return lastOwn().or(() -> Optional.of(onlyHighest()));
+        }
+        if (lacksLastCommit()) {
+            // Reading it fails, as it must. The version before would undo a confirmed write.
+            return pointer.map(lost -> VersionFile.numbered(home, lost.version(), false));
+        }
+        if (isOverwritten(last)) {
+            throw notSupported("Another program has overwritten " + last.location()
+                    + ", which Weft had committed; to read it regardless, " + howToName(last));
+        }
+        // Another program's commit on top of Weft's is read, but not a file that merely has such a name.
+        boolean isAstray = live().filter(own -> last.number() > own.version() && !isOf(own, last))
+                .isPresent();
+        return isAstray ? lastOwn().or(() -> Optional.of(last)) : Optional.of(last);
+    }
+
+    /** The pointer that the table should have, if Weft committed its latest version and the folder holds no rival of that. */
+    Optional<TablePointer> ownPointer() {
+        if (!holdsTable() || stranger().isPresent()) {
+            return Optional.empty();
+        }
+        VersionFile last = versions.getLast();
+        Optional<TableMetadata> table = read(last);
+        if (table.isEmpty() || lacksLastCommit()) {
+            // A damaged table can still be dropped.
+            return live().filter(own -> own.version() >= last.number());
+        }
+        boolean isKnown = live().filter(own -> isOf(own, last)).isPresent();
+        return table.filter(latest -> home.isAt(latest.location())
+                        && (isOwn(last) || (!isKnown && UnstampedTables.areWefts(home.catalog(), versions, latest))))
+                .map(latest -> TablePointer.live(
+                        FileMark.identityOf(latest),
+                        last.number(),
+                        Stamp.on(latest).map(Stamp::commit).orElse("")));
+    }
+
+    /** Refuses to change a table that is not Weft's alone. */
+    TablePointer requireOwn() {
+        return ownPointer().orElseThrow(this::refusal);
+    }
+
+    Optional<TableMetadata> read(VersionFile version) {
+        return contents.computeIfAbsent(version, _ -> version.read(home.catalog()));
+    }
+
+    /** Whether the files that a version names are gone, as those of a dropped table are. */
+    static boolean isHollow(TableFolder home, TableMetadata table) {
+        return Optional.ofNullable(table.currentSnapshot())
+                .map(Snapshot::manifestListLocation)
+                .filter(list -> !home.catalog()
+                        .reach(() ->
+                                home.files().newInputFile(Location.of(list)).exists()))
+                .isPresent();
+    }
+
+    private TrinoException refusal() {
+        if (!holdsTable()) {
+            return dropped(home);
+        }
+        VersionFile last = versions.getLast();
+        if (lastOwn().isPresent()) {
+            read(lastOwn().orElseThrow()).ifPresent(home::checkWritesHere);
+            VersionFile foreign = versions.reversed().stream()
+                    .filter(version -> !version.isByNumber())
+                    .findFirst()
+                    .or(this::stranger)
+                    .orElse(last);
+            return notSupported(
+                    "Weft did not commit " + foreign.location()
+                            + ", so it no longer changes this table; copy it with CREATE TABLE AS, and give tables with several writers to a catalog service");
+        }
+        if (versions.stream().anyMatch(version -> !version.isByNumber())) {
+            return notSupported(
+                    "This table belongs to an Iceberg catalog service, which would not see the change; attach that service instead");
+        }
+        return notSupported(
+                "This cluster did not create the table in " + home.location()
+                        + ", or did not commit all its versions, so it is read-only here; copy it with CREATE TABLE AS, or attach a catalog service that has it");
+    }
+
+    static TrinoException dropped(TableFolder home) {
+        return new TrinoException(
+                StandardErrorCode.TRANSACTION_CONFLICT,
+                "The table in " + home.location() + " was dropped while the statement ran. Nothing was changed");
+    }
+
+    /** A version that cannot be part of one line of commits by number: it is a service's, or has the number of another. */
+    private Optional<VersionFile> stranger() {
+        for (int index = versions.size() - 1; index >= 0; index--) {
+            VersionFile version = versions.get(index);
+            if (!version.isByNumber()) {
+                return Optional.of(version);
+            }
+            if (index > 0 && versions.get(index - 1).number() == version.number()) {
+                return Optional.of(isOwn(version) ? versions.get(index - 1) : version);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private VersionFile onlyHighest() {
+        VersionFile last = versions.getLast();
+        if (versions.stream().allMatch(VersionFile::isByNumber)
+                && versions.get(versions.size() - 2).number() < last.number()) {
+            return last;
+        }
+        throw notSupported("Only its catalog service or its writers know which version in " + home.location()
+                + " was committed; attach that service instead, or " + howToName(last));
+    }
+
+    private String howToName(VersionFile version) {
+        return "name the version among this catalog's properties, as in \"%s%s\" = '%s'"
+                .formatted(
+                        IcebergMetastore.NAMED_VERSION,
+                        home.name(),
+                        version.location().fileName());
+    }
+
+    /** A commit that has found its name taken still has its draft, and one that has met a compressed rival has withdrawn. */
+    private boolean isOverwritten(VersionFile version) {
+        return live().filter(own -> version.equals(VersionFile.numbered(home, own.version(), false))
+                        && isOf(own, version)
+                        && !isOwn(version)
+                        && !Publication.isPending(home, own))
+                .isPresent();
+    }
+
+    private Optional<VersionFile> lastOwn() {
+        return versions.reversed().stream()
+                .filter(version -> version.isByNumber() && isOwn(version))
+                .findFirst();
+    }
+
+    private boolean isOwn(VersionFile version) {
+        Optional<Stamp> stamp = read(version).flatMap(Stamp::on);
+        boolean isPointedAt = live().filter(own -> own.version() == version.number()
+                        && isOf(own, version)
+                        && own.commit().equals(stamp.map(Stamp::commit).orElse("")))
+                .isPresent();
+        return isPointedAt
+                || stamp.filter(own -> own.family().equals(family) && own.version() == version.number())
+                        .isPresent();
+    }
+
+    /** A catalog that may not write cannot finish a commit, and reads the version before it, as other engines do. */
+    private boolean lacksLastCommit() {
+        VersionFile last = versions.getLast();
+        return live().filter(own -> last.number() < own.version()
+                        && isOf(own, last)
+                        && !(home.catalog().isReadOnly() && Publication.isPending(home, own)))
+                .isPresent();
+    }
+
+    /** A version that arrives after its table's drop is hollow. One that someone has put back with its files is a table again. */
+    private boolean isOfDroppedTable(VersionFile version) {
+        return pointer.filter(last -> !last.isLive() && version.isByNumber())
+                .filter(last -> read(version)
+                        .map(table -> (last.state() == TablePointer.State.DROPPING && isOf(last, version))
+                                || (isOwn(version) && home.isAt(table.location()) && isHollow(home, table)))
+                        .orElse(last.state() == TablePointer.State.DROPPING && version.number() <= last.version()))
+                .isPresent();
+    }
+
+    private boolean isOf(TablePointer table, VersionFile version) {
+        return read(version).map(FileMark::identityOf).equals(Optional.of(table.table()));
+    }
+
+    private Optional<TablePointer> live() {
+        return pointer.filter(TablePointer::isLive);
+    }
+
+    private static TrinoException notSupported(String message) {
+        return new TrinoException(StandardErrorCode.NOT_SUPPORTED, message);
+    }
+}
