@@ -10,7 +10,8 @@ replicated catalog, and `AttachedCatalogManager` looks it up for each statement 
 
 **A folder in place of a metastore.** Trino's file metastore keeps its own description files beside the data, so existing folders would each need a `CREATE TABLE`, and two gateways could overwrite each other's
 commits. Keeping the pointers in our catalog would be safe, but no other program could find the current version. `FolderMetastore` keeps nothing: it describes what it sees. Every commit is the creation
-of one file that must not exist yet, which S3 and a hard link both offer. For Iceberg that is the next `vN.metadata.json`.
+of one file that must not exist yet, which S3 and a hard link both offer. For Iceberg that is the next `vN.metadata.json`. That choice was wrong, and
+[the catalog now keeps the pointers](iceberg-pointers.md).
 
 **Writing plain Parquet.** The Hive connector writes straight into the table's folder and then commits to the metastore. With the folder as the metastore, a reader would see half a table, and a paused
 worker could add a file of an abandoned attempt after the clean-up. It also cannot write instants, and its files have no extension. So Hive only reads. Our own small writer names its files so that they can be

@@ -288,7 +288,7 @@ Another checked the promises again on 57363067, with five nodes. The suite and o
 
 These too were seen, and have no test:
 
-- If a REST service applies a commit and then answers 429, which means a refusal, the commit is repeated and the table can be destroyed.
+- If a REST service applies a commit and then answers 429, which means a refusal, the commit is repeated and the table can be destroyed. This has [since been tested and fixed](bugs/commit-that-was-told-to-slow-down-was-repeated.md).
 - A view that a service closes to Weft's keys fails the listings of columns and comments.
 - An owner is refused his batches if his view remains but its table has been dropped.
 - A table that was built again with its columns in another order changed which of its tied rows a source took. All scans still agreed.

@@ -18,3 +18,5 @@ All this was tried only against the stand-in for a REST server. No Hive metastor
 **Cost.** A drop and a search for orphans list the table's folder and read each of its versions. A drop needs keys that may list and delete there, and leaves the files that the table keeps outside its folder, or all that remain if the gateway dies halfway. A table of Amazon's S3 Tables, whose bucket holds nothing else, is still purged by the service. Parquet pages that have checksums are read twice.
 
 **Second look.** Three cases still lost data, and are now mended: [a damaged table](drop-of-a-damaged-table-deletes-its-successor.md), [a copied one](copy-in-a-catalog-service-destroyed-its-original.md) and [expired snapshots](expired-snapshots-took-other-tables-files.md).
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

@@ -1,17 +1,16 @@
-# A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped
+# A gateway that died while it changed an Iceberg table in a folder blocked that name once the table was dropped
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none
-- **Test:** `OtherPeoplesFilesTest.norDoesWhatOneLeftInAnIcebergTable`
-- **Known issue:** If a gateway dies, or loses a request to S3, while it changes or drops an Iceberg table in an attached folder, a new table of that name is refused after the drop. Wait 15 minutes, and delete the empty file that the error names.
+- **Test:** `OtherPeoplesFilesTest.norDoesWhatOneLeftInAnIcebergTable`, `OtherPeoplesFilesTest.aCommitToADroppedTableThatArrivesLateSparesTheNext`, `OtherPeoplesFilesTest.aDeletionThatArrivesAfterItsDropHasEndedSparesTheNextTable`
 
-**How it showed.** The test puts the marker that such a gateway leaves into the table's folder. The table can be dropped, but not made again.
+**How it showed.** The table could be dropped, but not made again until someone had waited 15 minutes and deleted a marker.
 
-**Cause.** A dead gateway cannot be told from a paused one, which may yet write or delete a version. The same holds for [a request that got no answer](late-deletion-strikes-the-next-table.md). The next table's versions have the same names.
+**Cause.** A dead gateway cannot be told from a paused one, which may yet write or delete a version, and the next table's versions had the same names.
 
-**Fix.** None. [A spare manifest](dead-drop-left-a-marker-to-delete-by-hand.md) does not carry over, since other programs find an Iceberg table by the names of its versions, and a late commit adds a version where a late drop only takes one away.
+**Fix.** [The table's pointer](../iceberg-pointers.md) outlives it, and the next table goes on with its numbers. So no late request can name a file of that table, and there are no markers.
 
-**Cost.** None.
+**Cost.** A table that is made again does not begin at `v1`. The catalog keeps the pointers of the last 2,000 dropped tables.

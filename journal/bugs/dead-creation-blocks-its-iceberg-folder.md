@@ -16,3 +16,5 @@
 **Cost.** The dead statement's files stay beside the new table, where a program that ignores Iceberg's metadata and reads every file would meet them. To have them removed, someone must delete the empty file. A creation that begins while a rival writes puts it there too. A creation among leftovers reads the current version of every table in the catalog.
 
 **Second look.** The gateway was killed while a creation on S3 wrote its list of manifests, its statistics or its first version, and each time the table could be made again and read. A table that was made among another's files refused `remove_orphan_files`.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

@@ -18,3 +18,5 @@ Two tests expected the refusal. They now expect that the table is made and outli
 **Cost.** A folder may have the new subfolder `_weft_spare`. Each statement lists that, and a creation lists the folder once more. The marker of a dead gateway stays. If the gateway was only paused, other programs see `_weft_files.json` vanish from the new table. If a rival's gateway then also dies before it withdraws, the table gives an error that names both manifests, until the rival's is deleted.
 
 **Second look.** By reading, no pause or death of a drop, a rival or a withdrawal takes a confirmed table's rows. A rival whose storage fails while it withdraws leaves the same two manifests as one that dies. A deletion that reaches S3 only after its drop has ended was covered by no marker, which [is mended](late-deletion-strikes-the-next-table.md).
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

@@ -19,3 +19,5 @@ Two tests expected a drop to delete files that its table did not name. The one o
 **Cost.** Space. What a failed or refused write left outlives the drop, unless `remove_orphan_files` has taken it, and so do all the files of a copied or moved table but its versions. A drop that finds files which the latest version does not name reads every version, eight at a time; that was not timed on a long history.
 
 **Second look.** On S3, a table of a REST catalog wrote its data into another table's folder, and kept every file while that other was dropped, made again, replaced and dropped once more. Of about 190 tables with random histories on disk, the drop left nothing of any but five, each of which had had a write fail.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

@@ -18,3 +18,5 @@ A data file does not say whose it is. So a search for orphans, and a drop withou
 **Cost.** A drop through a service leaves what failed writes left. A search for orphans reads the current version of every table in the catalog, eight at a time, and one unreadable table refuses it. So does a copy of the table in the same catalog. A drop without a service reads them too if it finds leftovers.
 
 **Second look.** By reading, it holds for every table that the catalog lists and that says where it writes. The rest is [an open bug](lodger-outside-the-catalog-is-not-seen.md), which a test shows. Deleting a dropped table's own files, although a second table names them, is what the documents say; the rule for materialized views has still not been run.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

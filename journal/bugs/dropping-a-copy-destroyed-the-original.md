@@ -16,3 +16,5 @@
 **Cost.** A copied or moved table cannot be changed, and neither can one whose properties send its data elsewhere than to its own folder `data`. Each change reads the current version once more.
 
 **Second look.** Every deletion in the connector's sources was held against `TableFolder`, by reading. None reaches beyond the table's folder. [Catalog services](catalog-service-deletes-foreign-files.md) were mended separately.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

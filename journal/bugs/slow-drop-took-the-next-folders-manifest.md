@@ -16,3 +16,5 @@
 **Cost.** A drop lists the folder twice, and a creation twice more. A gateway that dies in a drop leaves the marker, which must be deleted by hand before that name is used again, as for Iceberg.
 
 **Second look.** A [withdrawal](slow-withdrawal-took-the-next-folders-manifest.md) could still delete the next manifest, and the marker [stayed longer than it had to](dead-drop-blocked-a-folders-name.md). Both were shown by tests, and are mended. Since [a later fix](dead-drop-left-a-marker-to-delete-by-hand.md), a creation that begins after the marker is no longer refused, and nothing is deleted by hand.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

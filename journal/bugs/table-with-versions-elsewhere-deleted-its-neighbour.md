@@ -16,3 +16,5 @@
 **Cost.** Such a table cannot be searched for orphans, and its drop leaves what failed writes left.
 
 **Second look.** By reading, the named case holds. The reverse cannot be seen from the folder: a drop [took](drop-takes-the-data-of-a-lodger-for-leftovers.md) another table's data files in its own `data` for leftovers, if that table kept its versions elsewhere. That is mended too.
+
+**Since.** This fix is that of 19a2af73. [Pointers in the catalog and marks in the names of files](../iceberg-pointers.md) have replaced it, and the tests hold them to the same promise.

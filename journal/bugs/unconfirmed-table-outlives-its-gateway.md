@@ -1,17 +1,16 @@
-# A gateway that dies while it withdraws a new attached table leaves a table that gives errors
+# A gateway that died while it withdrew a new attached table left a table that gave errors
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none
-- **Test:** `OtherPeoplesFilesTest.aCreationWhoseFilesWereDeletedIsNeverSeen`
-- **Known issue:** If a gateway dies while it creates a table in an attached folder, just after another table of that name was created and dropped, the new table may be listed though it lacks files, and reading it fails. Drop it if it is Iceberg's, and otherwise delete its folder.
+- **Test:** `OtherPeoplesFilesTest.aCreationWhoseFilesWereDeletedIsNeverSeen`, `OtherPeoplesFilesTest.aCreationOfAFolderOfParquetFailsIfARivalHasComeAndGone`
 
-**How it showed.** One creation is held just before its commit, while a second one creates the table and that is dropped. The first then commits, finds its files gone, and [withdraws the commit](drop-deleted-the-files-of-a-new-table.md). The test holds that request back, which to all others is the gateway's death. The table is listed, and reading it fails. Its creation was never confirmed, so no confirmed row is lost and no answer is wrong. By reading, an Iceberg table can be left in the same way only if another program deleted its files, since [Weft's drop spares them](drop-deleted-the-data-of-an-unlisted-lodger.md), and it can be dropped. Also by reading, such a table appears if the network delays a creation's first attempt to commit until the repeated one has succeeded and the table has been dropped.
+**How it showed.** One creation was held just before its commit, while a second one created the table and that was dropped. The first then committed, found its files gone, and [withdrew the commit](drop-deleted-the-files-of-a-new-table.md). Until then, or for good if its gateway died, the table was listed and could not be read.
 
-**Cause.** A folder offers one atomic step, which is to create a file if its name is free. A commit therefore cannot depend on its files still being there, and a drop deletes the files of other writes, since it cannot tell a slow one from a dead one.
+**Cause.** A folder offers one atomic step, which is to create a file if its name is free. A commit could therefore not depend on what had happened since its statement began.
 
-**Fix.** None; two were worked through but not built. A creation could first claim its files, so that no drop takes them. But then the files of a gateway that dies with its claim stay for ever, which takes fewer faults than this bug does. And the withdrawal would still be needed, since the S3 client repeats a commit whose answer was lost. Or `DROP TABLE` could take a folder of Parquet that lacks files. But a gateway that was only paused would then withdraw the next table of that name, which is worse.
+**Fix.** A folder of Parquet has [a pointer](../iceberg-pointers.md#folders-of-parquet) too, and a creation commits only if that has not moved since it began. A manifest or a version that arrives after its table's drop is known by the pointer and by its missing files, and is passed over.
 
-**Cost.** None.
+**Cost.** A creation of a folder of Parquet fails if a rival has come and gone meanwhile.
