@@ -38,8 +38,8 @@ cluster's family, the version's own number and the commit's id. Another engine c
 ## Which tables Weft created earlier
 
 Nothing recorded that, and a folder may be out of reach or detached at the upgrade. So there is no step in the migration, and a table is adopted when a statement first names it. The evidence is in the folder. Trino signs every snapshot
-with `trino_query_id`, and makes one even for an empty table, but has no catalog that names versions by number. So a table is Weft's if its oldest and its latest version have only such snapshots, and all its versions have such names.
-A table that Spark made, and to which Weft added rows, fails at its first version.
+with its `engine-name`, and makes one even for an empty table, but has no catalog that names versions by number. So a table is Weft's if its oldest and its latest version have only such snapshots, and all its versions have such names.
+A table that Spark made, and to which Weft added rows, fails at its first version. We first went by `trino_query_id`, but a tester found, among 28 histories, that `optimize_manifests` leaves that out.
 
 This cannot tell which cluster it was, so the first to write has the table. Nor does it see another program's change of properties alone, made before the adoption.
 
@@ -48,7 +48,7 @@ This cannot tell which cluster it was, so the first to write has the table. Nor 
 We had recorded that [no search for orphans can be safe](bugs/lodger-outside-the-catalog-is-not-seen.md), since a file does not say whose it is. But Weft names its files. Each now ends in `-weft-` and a hash of its table's UUID (`NamingMends`), also through a service.
 The other way was a record in the folder of each statement's id. That needs a write before every write, and misses the manifests, whose names have no such id.
 
-Through a service, a drop and `expire_snapshots` could also delete whatever the table names. They do not, since `add_files` and Spark's `snapshot` let a table name files that it does not own. The cost is space that only another engine frees.
+Through a service, a drop and `expire_snapshots` also delete what the table names within its folder. We first kept them to marked files too, which is safer, but then dropping a table that Spark or an earlier release had written freed no space.
 
 ## Folders of Parquet
 
@@ -62,5 +62,7 @@ A creation commits only if the pointer has not moved since it began, so a commit
 - On three gateways, for 100 s and with two of them killed in turn, three writers added 207 rows, one a statement, while four others created and dropped tables. No row was lost or doubled, and pyiceberg read the same rows.
   After `weft recover` from a gateway that had missed a commit and a creation, both tables were whole and writable.
 - That run showed that a creation which lost a race left its files, which no later table may delete. It now deletes them itself.
+- A tester found that a search for orphans took a user's `X.parquet.bak`, since we looked for the mark anywhere in a path. The whole name must now fit. A copy under the same name, in another folder below `data`, still looks like the table's own.
+- The tester also found that pyiceberg could not read a table after a `DELETE`, as with 19a2af73: it cannot decode `DELTA_LENGTH_BYTE_ARRAY` in the files that say which rows are deleted. That encoding is now off. We did not measure what it saved.
 - We first doubted every commit that Amazon's client had sent to Glue more than once. But it repeats each ordinary conflict ten times, so every overtaken replacement ended in doubt.
 - A program that ignores all this can still overwrite a version, or commit the same number under another name just after Weft has looked. Weft then refuses to write, and to read an overwritten version. Only a service prevents it.

@@ -21,10 +21,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -616,6 +618,41 @@ final class OtherPeoplesFilesTest {
     }
 
     @Test
+    void aRenamedCopyOfATablesFileIsNotTheTables() throws IOException {
+        try (var lake = Warehouse.attach("hoarded", "iceberg", "disk")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            List<Path> copies = new ArrayList<>();
+            for (Path file : filesIn(lake.folder())) {
+                for (String name : List.of(file.getFileName() + ".bak", "Copy of " + file.getFileName())) {
+                    copies.add(Files.copy(file, file.resolveSibling(name)));
+                }
+            }
+            makeFilesOld(lake);
+            lake.execute("ALTER TABLE t EXECUTE remove_orphan_files");
+            lake.execute("DROP TABLE t");
+
+            assertThat(filesIn(lake.folder())).containsExactlyInAnyOrderElementsOf(copies);
+        }
+    }
+
+    /** pyiceberg reads the paths in such a file as a dictionary, which it cannot make from that encoding. */
+    @Test
+    void theFilesThatDeleteRowsHaveNoDeltasOfLengths() throws IOException, SQLException {
+        try (var lake = Warehouse.attach("legible", "iceberg", "disk");
+                Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duck.createStatement()) {
+            lake.execute("CREATE TABLE t AS SELECT x FROM UNNEST(ARRAY[1, 2, 3]) u (x)");
+            lake.execute("DELETE FROM t WHERE x = 1");
+            ResultSet encodings = statement.executeQuery(
+                    "SELECT encodings FROM parquet_metadata('%s/t/data/*') WHERE path_in_schema = 'file_path'"
+                            .formatted(lake.folder()));
+
+            assertThat(encodings.next()).isTrue();
+            assertThat(encodings.getString(1)).doesNotContain("DELTA");
+        }
+    }
+
+    @Test
     void aSearchForOrphansTakesTheVersionsThatATableHasForgotten() throws IOException {
         try (var lake = Warehouse.attach("forgetful", "iceberg", "disk")) {
             lake.execute("CREATE TABLE t WITH (max_previous_versions = 1) AS SELECT 1 x");
@@ -639,8 +676,8 @@ final class OtherPeoplesFilesTest {
             lake.execute("INSERT INTO t VALUES 2");
             Files.delete(lake.place("t/metadata/v2.metadata.json"));
 
-            lake.refuses("TABLE t", "Metadata not found");
-            lake.refuses("INSERT INTO t VALUES 3", "Metadata not found");
+            lake.refuses("TABLE t", "Weft committed the version 2");
+            lake.refuses("INSERT INTO t VALUES 3", "Weft committed the version 2");
             lake.execute("DROP TABLE t");
             assertThat(lake.files()).isEmpty();
         }
@@ -1399,29 +1436,30 @@ final class OtherPeoplesFilesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"expire_snapshots", "drop"})
-    void aCatalogServicesTableKeepsTheFilesThatAnotherProgramWroteForIt(String deletion) throws IOException {
+    void aCatalogServicesTableFreesAnotherProgramsFilesOnlyIfItNamesThem(String deletion) throws IOException {
         String name = "adopting_" + deletion;
         try (var lake = Warehouse.attach(name, "iceberg", "s3");
                 var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
             lake.execute("CREATE TABLE t AS SELECT 1 x");
+            Path named = filesIn(lake.folder().resolve("t/data")).getFirst();
+            Path unnamed = writeOrphan(lake);
             // With another identity, the table is one for which Weft has written nothing.
             Path version = lake.place("t/metadata/v1.metadata.json");
             Files.writeString(
                     version,
                     Files.readString(version).replaceFirst("(\"table-uuid\":\")[^\"]*", "$1" + UUID.randomUUID()));
-            Set<String> theirs = lake.files().keySet();
             lake.execute(glue.attachment(name, keys(s3.endpoint())));
-            lake.execute("INSERT INTO %s.main.t VALUES 2".formatted(name));
             lake.execute("DELETE FROM %s.main.t".formatted(name));
             lake.execute("INSERT INTO %s.main.t VALUES 3".formatted(name));
             age(lake);
+            lake.execute("ALTER TABLE %s.main.t EXECUTE remove_orphan_files".formatted(name));
             lake.execute((deletion.equals("drop")
                             ? "DROP TABLE %s.main.t"
                             : "ALTER TABLE %s.main.t EXECUTE expire_snapshots")
                     .formatted(name));
 
-            assertThat(lake.files().keySet()).containsAll(theirs);
-            assertThat(filesIn(lake.folder().resolve("t/data"))).hasSize(deletion.equals("drop") ? 1 : 2);
+            assertThat(named).doesNotExist();
+            assertThat(unnamed).exists();
         }
     }
 

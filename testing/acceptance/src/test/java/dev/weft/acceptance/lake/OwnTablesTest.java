@@ -128,7 +128,7 @@ final class OwnTablesTest {
 
         // A snapshot that Trino has not signed is another engine's.
         Path shared = folder.resolve("ice/shared/metadata/v2.metadata.json");
-        Files.writeString(shared, Files.readString(shared).replaceFirst("(?s)(.*)trino_query_id", "$1spark.app.id"));
+        Files.writeString(shared, Files.readString(shared).replaceFirst("(?s)(.*\"engine-name\":\")trino", "$1spark"));
         assertThat(sql.column("TABLE %s.main.shared".formatted(ice))).containsExactlyInAnyOrder(1, 2);
         refuses(sql, "INSERT INTO %s.main.shared VALUES 3".formatted(ice), "read-only here");
 

@@ -22,10 +22,10 @@ public final class StorageSettings {
 
     private StorageSettings() {}
 
-    /** Refuses every property that begins with none of the given words. */
-    public static void checkOnly(Map<String, String> properties, String... prefixes) {
+    /** Refuses every property but the given ones. A name that ends in a dot stands for all that begin with it. */
+    public static void checkOnly(Map<String, String> properties, String... known) {
         for (String name : properties.keySet()) {
-            if (Stream.of(prefixes).noneMatch(name::startsWith)
+            if (Stream.of(known).noneMatch(one -> one.endsWith(".") ? name.startsWith(one) : name.equals(one))
                     || FORBIDDEN.matcher(name).find()) {
                 throw new TrinoException(INVALID_CATALOG_PROPERTY, "This kind of catalog has no property " + name);
             }

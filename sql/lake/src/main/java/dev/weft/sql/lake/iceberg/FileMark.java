@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.trino.filesystem.FileEntry;
-import io.trino.filesystem.Location;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,17 @@ record FileMark(String text) {
     /** The path of a version of another table, such as a copy, whose folder is the group. */
     private static final Pattern NESTED_VERSION = Pattern.compile("(.+/)metadata/[^/]*\\.metadata\\.json(?:\\.gz)?");
 
-    private static final Pattern WHERE_WEFT_WRITES = Pattern.compile("data/.*|metadata/[^/]*");
+    private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    private static final String OF_STATEMENT = "\\d{8}_\\d{6}_\\d{5}_\\w{5}-" + UUID;
+
+    /** The whole paths that Weft writes, with # for the mark. A copy that someone has given another name still has the mark. */
+    private static final String WRITTEN = String.join(
+            "|",
+            "data/(.*/)?(dv-)?" + OF_STATEMENT + "#\\.(parquet|orc|avro|puffin)",
+            "data/(.*/)?trino-tmp-files#/sorting-file-writer-" + OF_STATEMENT + "\\.\\d+",
+            "metadata/(snap-\\d+-\\d+-" + UUID + "|" + UUID + "-m\\d+)#\\.avro",
+            "metadata/" + OF_STATEMENT + "#\\.stats",
+            "metadata/\\.draft-" + UUID + "#");
 
     static FileMark of(TableMetadata table) {
         return ofTable(identityOf(table));
@@ -41,12 +50,8 @@ record FileMark(String text) {
         return name.contains(text) ? name : name.substring(0, extension) + text + name.substring(extension);
     }
 
-    boolean isOn(Location file) {
-        return file.fileName().contains(text);
-    }
-
     /**
-     * The files that bear the mark, apart from copies that someone keeps in the same folder.
+     * The files that bear the mark, apart from renamed copies, and from those in a copy of the table.
      *
      * @param all the files below the table's folder, by their paths from there
      */
@@ -56,9 +61,9 @@ record FileMark(String text) {
                 .filter(Matcher::matches)
                 .map(version -> version.group(1))
                 .collect(Collectors.toSet());
+        Pattern written = Pattern.compile(WRITTEN.replace("#", text));
         return all.entrySet().stream()
-                .filter(file -> file.getKey().contains(text)
-                        && WHERE_WEFT_WRITES.matcher(file.getKey()).matches()
+                .filter(file -> written.matcher(file.getKey()).matches()
                         && otherTables.stream().noneMatch(file.getKey()::startsWith))
                 .map(Map.Entry::getValue)
                 .toList();

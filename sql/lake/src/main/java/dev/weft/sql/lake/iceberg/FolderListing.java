@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -21,7 +24,7 @@ import org.apache.iceberg.TableMetadataParser;
 
 /**
  * One listing of the folder of an Iceberg table, which says what may be deleted there. Other tables and other programs can have files
- * in the same folder, so that is only what bears the table's {@link FileMark}, and versions of the table.
+ * in the same folder, so that is only what the table names, what bears its {@link FileMark}, and its versions.
  *
  * @param entries the files below the folder, by their paths from there
  */
@@ -75,32 +78,32 @@ record FolderListing(TrinoFileSystem files, Location location, Map<String, FileE
         }
     }
 
-    /**
-     * What goes with a table that a catalog service has forgotten. Its versions stay if they name a file that another program wrote,
-     * since they are all that tells whose that file is.
-     */
+    /** What goes with a table that a catalog service has forgotten. */
     List<Location> filesOf(TableMetadata table) {
-        FileMark mark = FileMark.of(table);
-        List<Location> own = new ArrayList<>(
-                mark.among(entries).stream().map(FileEntry::location).toList());
-        if (own.isEmpty() || hasGoneOnFrom(table)) {
+        if (hasGoneOnFrom(table)) {
             return List.of();
         }
-        if (Deletions.filesNamedBy(table, files).stream()
-                .allMatch(file -> mark.isOn(file) || VersionFile.at(file).isPresent())) {
-            List<Location> versions = versions()
-                    .gather(Gatherers.mapConcurrent(
-                            LakeFolder.READS_AT_ONCE,
-                            version -> Optional.of(version.location()).filter(_ -> isOf(table, version))))
-                    .flatMap(Optional::stream)
-                    .toList();
-            own.addAll(versions);
-            if (versions.size() == versions().count()) {
-                Optional.ofNullable(entries.get("metadata/" + VersionHint.NAME))
-                        .ifPresent(hint -> own.add(hint.location()));
-            }
+        Set<String> named = Deletions.filesNamedBy(table, files).stream()
+                .filter(file -> holds(location, file))
+                .map(Location::path)
+                .collect(Collectors.toSet());
+        List<Location> versions = versions()
+                .gather(Gatherers.mapConcurrent(
+                        LakeFolder.READS_AT_ONCE,
+                        version -> Optional.of(version.location()).filter(_ -> isOf(table, version))))
+                .flatMap(Optional::stream)
+                .toList();
+        Set<Location> own = new HashSet<>(versions);
+        FileMark.of(table).among(entries).forEach(file -> own.add(file.location()));
+        entries.values().stream()
+                .map(FileEntry::location)
+                .filter(file -> named.contains(file.path()))
+                .forEach(own::add);
+        if (!versions.isEmpty() && versions.size() == versions().count()) {
+            Optional.ofNullable(entries.get("metadata/" + VersionHint.NAME))
+                    .ifPresent(hint -> own.add(hint.location()));
         }
-        return own;
+        return List.copyOf(own);
     }
 
     /** The files of the one table whose versions are here, or none if there may be several. */

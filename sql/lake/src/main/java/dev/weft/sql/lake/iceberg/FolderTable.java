@@ -192,7 +192,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
             publication.writeDraft();
             return null;
         });
-        if (!slot().move(expected, publication.commit())) {
+        if (!decide(expected, publication.commit())) {
             home.catalog().tidy(home.location(), publication::deleteDraft);
             return false;
         }
@@ -212,6 +212,19 @@ record FolderTable(TableFolder home, TablePointers pointers) {
             throw new CommitStateUnknownException(e);
         }
         throw overtaken();
+    }
+
+    /** The connector puts its own error around ours, so a doubt must be of the type that it and Iceberg know. */
+    private boolean decide(Optional<TablePointer> expected, TablePointer commit) {
+        try {
+            return slot().move(expected, commit);
+        } catch (TrinoException e) {
+            throw e.getErrorCode().equals(WeftError.OUTCOME_UNKNOWN.toErrorCode())
+                    ? new CommitStateUnknownException(e)
+                    : e;
+        } catch (RuntimeException e) {
+            throw new CommitStateUnknownException(e);
+        }
     }
 
     private CommitFailedException overtaken() {

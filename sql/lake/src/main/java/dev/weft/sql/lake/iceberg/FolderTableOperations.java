@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.google.inject.Inject;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.Location;
+import io.trino.plugin.iceberg.IcebergErrorCode;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperations;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalog;
@@ -87,7 +88,12 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
     @Override
     protected String getRefreshedLocation(boolean invalidateCaches) {
         if (currentMetadata == null) {
-            return super.getRefreshedLocation(invalidateCaches);
+            String version = super.getRefreshedLocation(invalidateCaches);
+            String loss = getTable().getParameters().get(IcebergMetastore.LOSS);
+            if (loss != null) {
+                throw new TrinoException(IcebergErrorCode.ICEBERG_MISSING_METADATA, loss);
+            }
+            return version;
         }
         Standing standing = table.look();
         return standing.current()

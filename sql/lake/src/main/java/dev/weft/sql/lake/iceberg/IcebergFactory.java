@@ -94,6 +94,10 @@ public final class IcebergFactory implements ConnectorFactory {
         // program's table that is dropped and made again in a folder repeats them. See journal/attached-catalogs.md.
         Map<String, String> settings =
                 new HashMap<>(Map.of("iceberg.metadata-cache.enabled", "false", "bootstrap.quiet", "true"));
+        // This encoding would make texts a little smaller. It is off because pyiceberg cannot read the files that say
+        // which rows
+        // are deleted if they have it. Turn it on once it can. See journal/iceberg-pointers.md.
+        settings.put("parquet.writer.delta-length-byte-array-encoding-enabled", "false");
         if (properties.containsKey(TYPE)) {
             if (!SERVICES.contains(properties.get(TYPE).toLowerCase(Locale.ROOT))) {
                 throw new TrinoException(

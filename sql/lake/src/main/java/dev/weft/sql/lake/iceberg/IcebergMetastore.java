@@ -17,6 +17,9 @@ final class IcebergMetastore extends FolderMetastore {
     /** A catalog's property of this prefix and a table's name holds the table at the version whose file it names. */
     static final String NAMED_VERSION = "version.";
 
+    /** The parameter of a table's description that says why it cannot be read. It can still be dropped. */
+    static final String LOSS = "loss";
+
     private final TablePointers pointers;
     private final Map<String, String> namedVersions;
 
@@ -29,19 +32,18 @@ final class IcebergMetastore extends FolderMetastore {
     /** It also looks for the named versions, so that attaching fails if one is misspelt. */
     @Override
     public List<String> getAllDatabases() {
-        namedVersions.keySet().forEach(property -> {
-            var home = new TableFolder(folder, folder.locate(property.substring(NAMED_VERSION.length())));
-            if (namedVersion(home)
-                    .filter(VersionFile.in(home).stream()
-                            .map(VersionFile::location)
-                            .toList()::contains)
-                    .isEmpty()) {
-                throw new TrinoException(
-                        StandardErrorCode.INVALID_CATALOG_PROPERTY,
-                        "The property " + property + " must be the name of a version's file in " + home.metadata());
-            }
-        });
+        namedVersions.keySet().forEach(this::checkNamesVersion);
         return super.getAllDatabases();
+    }
+
+    private void checkNamesVersion(String property) {
+        var home = new TableFolder(folder, folder.locate(property.substring(NAMED_VERSION.length())));
+        if (VersionFile.in(home).stream()
+                .noneMatch(version -> namedVersion(home).equals(Optional.of(version.location())))) {
+            throw new TrinoException(
+                    StandardErrorCode.INVALID_CATALOG_PROPERTY,
+                    "The property " + property + " must be the name of a version's file in " + home.metadata());
+        }
     }
 
     /** The table that has a name, or would have it, for a statement that changes it. */
@@ -62,7 +64,11 @@ final class IcebergMetastore extends FolderMetastore {
     protected Optional<Table> describe(Location location, Table.Builder table) {
         FolderTable found = FolderTable.at(folder, location, pointers);
         return namedVersion(found.home())
-                .or(() -> found.look().current().map(VersionFile::location))
+                .or(() -> {
+                    Standing standing = found.look();
+                    table.setParameter(LOSS, standing.loss());
+                    return standing.current().map(VersionFile::location);
+                })
                 .map(version -> table.setParameter("table_type", "ICEBERG")
                         .setParameter("metadata_location", version.toString())
                         .build());
@@ -76,6 +82,8 @@ final class IcebergMetastore extends FolderMetastore {
     /** A service gives the whole path of the file. */
     private Optional<Location> namedVersion(TableFolder home) {
         return Optional.ofNullable(namedVersions.get(NAMED_VERSION + home.name()))
-                .map(file -> home.metadata().appendPath(file.substring(file.lastIndexOf('/') + 1)));
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .filter(file -> !file.isEmpty())
+                .map(home.metadata()::appendPath);
     }
 }

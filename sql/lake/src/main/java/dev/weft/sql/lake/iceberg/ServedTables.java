@@ -52,13 +52,13 @@ import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /**
- * Keeps the connector of a catalog service from deleting files that Weft did not write for the named table. The connector deletes by
+ * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by
  * folder when it drops a table or a materialized view, which is narrowed to what {@link FolderListing} allows. It also deletes whatever
- * expired snapshots name, which is narrowed to the marked files in the table's folder.
+ * expired snapshots name, which is narrowed to the table's folder.
  */
 final class ServedTables extends AbstractConfigurationAwareModule {
-    /** The table whose snapshots are expiring. */
-    private static final ScopedValue<TableMetadata> EXPIRING = ScopedValue.newInstance();
+    /** The folder of the table whose snapshots are expiring. */
+    private static final ScopedValue<Location> EXPIRING = ScopedValue.newInstance();
 
     /** Amazon's S3 Tables keeps each table in a bucket of its own with this ending, which only the service can list or empty. */
     private static final String MANAGED_BUCKET = "--table-s3";
@@ -117,7 +117,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                         yield procedure.call();
                     }
                     case EXPIRE_SNAPSHOTS ->
-                        ScopedValue.where(EXPIRING, currentVersion(session, execution.schemaTableName()))
+                        ScopedValue.where(EXPIRING, Location.of(execution.tableLocation()))
                                 .call(procedure);
                     default -> procedure.call();
                 };
@@ -135,9 +135,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             }
             if (method.getName().startsWith("deleteFile") && EXPIRING.isBound()) {
                 files.deleteFiles(Deletions.filesToDelete(arguments).stream()
-                        .filter(file -> FileMark.of(EXPIRING.get()).isOn(file)
-                                && FolderListing.holds(
-                                        Location.of(EXPIRING.get().location()), file))
+                        .filter(file -> FolderListing.holds(EXPIRING.get(), file))
                         .toList());
                 return null;
             }

@@ -86,7 +86,8 @@ public final class ServiceMends {
         try {
             TableMetadata now = table.refresh();
             return snapshots.stream().anyMatch(id -> now.snapshot(id) != null);
-        } catch (NoSuchTableException _) {
+        } catch (NoSuchTableException | IllegalStateException _) {
+            // The table is gone, or one with another UUID has its name.
             return false;
         } catch (RuntimeException e) {
             refusal.addSuppressed(e);

@@ -68,6 +68,14 @@ final class Standing {
         return isAstray ? lastOwn().or(() -> Optional.of(last)) : Optional.of(last);
     }
 
+    /** Says why a table cannot be read, if the version of its last commit is gone. */
+    Optional<String> loss() {
+        return pointer.filter(_ -> holdsTable() && stranger().isEmpty() && lacksLastCommit())
+                .map(lost -> "Weft committed the version " + lost.version() + " of the table in " + home.location()
+                        + ", whose file is gone; put that back, or drop the table, or to read the last that is left, "
+                        + howToName(versions.getLast()));
+    }
+
     /** The pointer that the table should have, if Weft committed its latest version and the folder holds no rival of that. */
     Optional<TablePointer> ownPointer() {
         if (!holdsTable() || stranger().isPresent()) {

@@ -2,9 +2,9 @@ package dev.weft.sql.lake.iceberg;
 
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.Location;
-import io.trino.plugin.iceberg.IcebergUtil;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.EnvironmentContext;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -39,7 +39,7 @@ final class UnstampedTables {
                 && !table.snapshots().isEmpty()
                 && table.snapshots().stream()
                         .allMatch(snapshot -> snapshot.summary() != null
-                                && snapshot.summary().containsKey(IcebergUtil.TRINO_QUERY_ID_NAME));
+                                && "trino".equals(snapshot.summary().get(EnvironmentContext.ENGINE_NAME)));
     }
 
     private static boolean hasWeftsName(VersionFile version) {

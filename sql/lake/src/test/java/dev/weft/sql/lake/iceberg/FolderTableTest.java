@@ -1,0 +1,97 @@
+package dev.weft.sql.lake.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.sql.lake.UnheardCatalog;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.tables.catalog.WeftError;
+import io.trino.spi.TrinoException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A change whose gateway does not hear the catalog's answer is in doubt, and the next statement finishes it. */
+final class FolderTableTest {
+    @TempDir
+    private Path dir;
+
+    private FolderTable table;
+    private FolderTable unheard;
+    private FolderTable readOnly;
+    private TableMetadata first;
+
+    @BeforeEach
+    void attach() {
+        var catalog = UnheardCatalog.create();
+        var lake = new LakeFolder(Map.of("location", dir.toString()));
+        table = FolderTable.at(lake, lake.locate("t"), catalog.heard());
+        unheard = FolderTable.at(lake, lake.locate("t"), catalog.unheard());
+        readOnly = FolderTable.at(
+                new LakeFolder(Map.of("location", dir.toString(), "read_only", "true")),
+                lake.locate("t"),
+                catalog.heard());
+        first = TableMetadata.newTableMetadata(
+                new Schema(Types.NestedField.optional(1, "x", Types.LongType.get())),
+                PartitionSpec.unpartitioned(),
+                lake.locate("t").toString(),
+                Map.of());
+    }
+
+    @Test
+    void aCreation() {
+        assertThatThrownBy(() -> unheard.commit(Optional.empty(), first))
+                .isInstanceOf(CommitStateUnknownException.class);
+
+        assertThat(readOnly.exists()).isFalse();
+        assertThat(current(table).uuid()).isEqualTo(first.uuid());
+        assertThat(dir.resolve("t/metadata/version-hint.text")).hasContent("1");
+    }
+
+    @Test
+    void aCommit() {
+        table.commit(Optional.empty(), first);
+        TableMetadata base = current(table);
+        TableMetadata next = TableMetadata.buildFrom(base)
+                .setProperties(Map.of("changed", "yes"))
+                .build();
+
+        assertThatThrownBy(() -> unheard.commit(Optional.of(base), next))
+                .isInstanceOf(CommitStateUnknownException.class);
+
+        assertThat(current(readOnly).properties()).doesNotContainKey("changed");
+        assertThat(dir.resolve("t/metadata/v2.metadata.json")).doesNotExist();
+        assertThat(current(table).properties()).containsKey("changed");
+        assertThat(dir.resolve("t/metadata/version-hint.text")).hasContent("2");
+    }
+
+    @Test
+    void aDrop() {
+        table.commit(Optional.empty(), first);
+
+        assertThatThrownBy(unheard::drop).isInstanceOfSatisfying(TrinoException.class, failure -> {
+            assertThat(failure.getErrorCode()).isEqualTo(WeftError.OUTCOME_UNKNOWN.toErrorCode());
+            assertThat(failure.getErrorCode().isFatal())
+                    .as("whether a restart is ruled out")
+                    .isTrue();
+        });
+
+        assertThat(readOnly.exists()).isFalse();
+        assertThat(dir.resolve("t")).exists();
+        assertThat(table.exists()).isFalse();
+        assertThat(dir.resolve("t")).doesNotExist();
+    }
+
+    private static TableMetadata current(FolderTable table) {
+        Standing standing = table.look();
+        return standing.current().flatMap(standing::read).orElseThrow();
+    }
+}
