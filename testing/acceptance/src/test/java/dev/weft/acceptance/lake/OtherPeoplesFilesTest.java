@@ -600,6 +600,20 @@ final class OtherPeoplesFilesTest {
                     Files.readAllBytes(lake.place("t/metadata/v1.metadata.json")));
 
             lake.refuses("TABLE t", "Another program has overwritten");
+            writeForeignVersion(lake, "v3.metadata.json");
+            lake.refuses("TABLE t", "Another program has overwritten");
+        }
+    }
+
+    @Test
+    void aTableThatAServiceHasTakenOverIsNotReadAsItWasBefore() throws IOException {
+        try (var lake = Warehouse.attach("ceded", "iceberg", "s3");
+                var glue = new OneTableGlue(lake.location() + "/t/metadata/v1.metadata.json")) {
+            lake.execute("CREATE TABLE t AS SELECT 1 x");
+            lake.execute(glue.attachment("ceded", keys(s3.endpoint())));
+            lake.execute("INSERT INTO ceded.main.t VALUES 2");
+
+            lake.refuses("TABLE t", "Only its catalog service");
         }
     }
 

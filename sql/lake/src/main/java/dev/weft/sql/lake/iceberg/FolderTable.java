@@ -26,8 +26,8 @@ record FolderTable(TableFolder home, TablePointers pointers) {
     }
 
     /** Looks at the table, and brings its folder and its pointer up to each other. */
-    Standing look() {
-        Standing standing = lookAfterLastChange();
+    TableStanding look() {
+        TableStanding standing = lookAfterLastChange();
         if (home.catalog().isReadOnly() || standing.versions().isEmpty()) {
             return standing;
         }
@@ -47,7 +47,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
             hint.set(highest);
         }
         return !own.equals(standing.pointer()) && adopt(standing.pointer(), own.get())
-                ? new Standing(home, standing.family(), own, standing.versions())
+                ? new TableStanding(home, standing.family(), own, standing.versions())
                 : standing;
     }
 
@@ -62,7 +62,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
 
     /** Refuses, before any file is written, to make or replace a table where that cannot be done. */
     void prepareCreation() {
-        Standing standing = look();
+        TableStanding standing = look();
         if (standing.holdsTable()) {
             checkIsChangeable(standing);
             return;
@@ -76,23 +76,26 @@ record FolderTable(TableFolder home, TablePointers pointers) {
 
     /**
      * @param base the version that the change was made from, or nothing for a new table
+     * @return the version as it was committed
      * @throws CommitFailedException if another writer was first. Nothing was changed, and Iceberg may try again
      */
-    void commit(Optional<TableMetadata> base, TableMetadata next) {
+    TableMetadata commit(Optional<TableMetadata> base, TableMetadata next) {
         // A pointer that has moved meanwhile is looked at again, which refuses the commit unless it still fits.
-        boolean isDecided = false;
-        while (!isDecided) {
-            Standing standing = look();
+        while (true) {
+            TableStanding standing = look();
             int number = base.map(version -> numberAfter(version, standing)).orElseGet(() -> firstNumber(standing));
             var stamp = new Stamp(standing.family(), number, UUID.randomUUID().toString());
             var commit = TablePointer.live(FileMark.identityOf(next), number, stamp.commit());
             Publication publication = home.catalog().reach(() -> Publication.of(home, commit, stamp.putOn(next)));
-            isDecided = tryCommit(standing.pointer(), publication);
+            TableMetadata version = publication.version();
+            if (tryCommit(standing.pointer(), publication)) {
+                return version;
+            }
         }
     }
 
     void drop() {
-        for (Standing standing = look(); standing.holdsTable(); standing = look()) {
+        for (TableStanding standing = look(); standing.holdsTable(); standing = look()) {
             TablePointer dropped = standing.requireOwn().in(TablePointer.State.DROPPING);
             home.catalog().checkCanPublishIn(home.metadata());
             if (slot().move(standing.pointer(), dropped)) {
@@ -109,13 +112,13 @@ record FolderTable(TableFolder home, TablePointers pointers) {
         }
     }
 
-    private void checkIsChangeable(Standing standing) {
+    private void checkIsChangeable(TableStanding standing) {
         standing.requireOwn();
         standing.current().flatMap(standing::read).ifPresent(home::checkWritesHere);
         home.catalog().checkCanPublishIn(home.metadata());
     }
 
-    private Standing lookAfterLastChange() {
+    private TableStanding lookAfterLastChange() {
         Optional<TablePointer> pointer = slot().read();
         while (true) {
             List<VersionFile> versions = VersionFile.in(home);
@@ -129,7 +132,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
                     continue;
                 }
             }
-            return new Standing(home, pointers.family(), pointer, versions);
+            return new TableStanding(home, pointers.family(), pointer, versions);
         }
     }
 
@@ -162,10 +165,10 @@ record FolderTable(TableFolder home, TablePointers pointers) {
         }
     }
 
-    private int numberAfter(TableMetadata base, Standing standing) {
+    private int numberAfter(TableMetadata base, TableStanding standing) {
         TablePointer own = standing.requireOwn();
         if (!own.table().equals(FileMark.identityOf(base))) {
-            throw Standing.dropped(home);
+            throw TableStanding.dropped(home);
         }
         if (!VersionFile.at(Location.of(base.metadataFileLocation()))
                 .map(VersionFile::number)
@@ -176,7 +179,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
     }
 
     /** A request about an earlier table may still be on its way, so a new one takes none of its names. */
-    private int firstNumber(Standing standing) {
+    private int firstNumber(TableStanding standing) {
         if (standing.holdsTable()) {
             throw overtaken();
         }

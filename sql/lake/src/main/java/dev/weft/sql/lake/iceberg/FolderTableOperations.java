@@ -32,6 +32,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 /** Lets Iceberg commit to a {@link FolderTable}, once the gateway has seen all the files that the commit names. */
 final class FolderTableOperations extends AbstractMetastoreTableOperations {
     private final LakeFolder folder;
+    private final IcebergMetastore tables;
     private final FolderTable table;
 
     record Provider(IcebergMetastore tables, ForwardingFileIoFactory io, EncryptionManagerFactory encryption)
@@ -76,6 +77,7 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
                 location,
                 parts.encryption());
         folder = table.home().catalog();
+        tables = parts.tables();
         this.table = table;
         if (location.isPresent() && !table.home().isAt(location.get())) {
             throw new TrinoException(
@@ -95,13 +97,13 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
             }
             return version;
         }
-        Standing standing = table.look();
+        TableStanding standing = table.look();
         return standing.current()
                 .filter(version -> version.location().toString().equals(currentMetadataLocation)
                         || standing.read(version)
                                 .map(now -> FileMark.of(now).equals(FileMark.of(currentMetadata)))
                                 .orElse(true))
-                .orElseThrow(() -> Standing.dropped(table.home()))
+                .orElseThrow(() -> TableStanding.dropped(table.home()))
                 .location()
                 .toString();
     }
@@ -114,14 +116,16 @@ final class FolderTableOperations extends AbstractMetastoreTableOperations {
         }
         if (!metadata.equals(base)) {
             commitToExistingTable(base, metadata);
-            shouldRefresh = true;
         }
     }
 
     @Override
     protected void commitToExistingTable(TableMetadata base, TableMetadata metadata) {
         checkCanCommit(base, metadata);
-        table.commit(Optional.ofNullable(base), metadata);
+        // The connector may ask for the new version, and a failure to look it up would pass for that of the commit.
+        currentMetadata = tables.toChange(tableName).commit(Optional.ofNullable(base), metadata);
+        currentMetadataLocation = currentMetadata.metadataFileLocation();
+        shouldRefresh = false;
         metastore.invalidateTable(database, tableName);
     }
 

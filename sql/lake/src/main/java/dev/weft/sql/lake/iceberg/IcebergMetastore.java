@@ -65,7 +65,7 @@ final class IcebergMetastore extends FolderMetastore {
         FolderTable found = FolderTable.at(folder, location, pointers);
         return namedVersion(found.home())
                 .or(() -> {
-                    Standing standing = found.look();
+                    TableStanding standing = found.look();
                     table.setParameter(LOSS, standing.loss());
                     return standing.current().map(VersionFile::location);
                 })

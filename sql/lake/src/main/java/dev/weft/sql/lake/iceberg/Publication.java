@@ -49,6 +49,14 @@ record Publication(TableFolder home, TablePointer commit, byte[] contents) {
         return pending(home, commit).isPresent();
     }
 
+    TableMetadata version() {
+        return file().parse(contents).orElseThrow();
+    }
+
+    private VersionFile file() {
+        return VersionFile.numbered(home, commit.version(), VersionFile.isCompressed(contents));
+    }
+
     void writeDraft() throws IOException {
         home.catalog().files().newOutputFile(draft(home, commit)).createOrOverwrite(contents);
     }
@@ -59,7 +67,7 @@ record Publication(TableFolder home, TablePointer commit, byte[] contents) {
 
     Outcome show(TablePointers.Slot slot) throws IOException {
         LakeFolder catalog = home.catalog();
-        VersionFile file = VersionFile.numbered(home, commit.version(), VersionFile.isCompressed(contents));
+        VersionFile file = file();
         if (!catalog.publish(file.location(), contents)) {
             return Outcome.REFUSED;
         }
@@ -92,7 +100,7 @@ record Publication(TableFolder home, TablePointer commit, byte[] contents) {
                         .equals(Optional.of(commit.table()));
         return !hasSuccessor
                 && file.parse(contents)
-                        .filter(version -> Standing.isHollow(home, version))
+                        .filter(version -> TableStanding.isHollow(home, version))
                         .isPresent();
     }
 

@@ -91,7 +91,7 @@ final class FolderTableTest {
     }
 
     private static TableMetadata current(FolderTable table) {
-        Standing standing = table.look();
+        TableStanding standing = table.look();
         return standing.current().flatMap(standing::read).orElseThrow();
     }
 }

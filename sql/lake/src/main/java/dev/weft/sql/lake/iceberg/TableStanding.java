@@ -7,22 +7,25 @@ import io.trino.spi.TrinoException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 
 /**
  * What a folder's pointer and a later listing of its versions say together: which version is read, and whether Weft may commit the
  * next. The pointer may be behind, as after a restore, or be of a table that is gone. Nothing here changes either.
  */
-final class Standing {
+final class TableStanding {
     private final TableFolder home;
     private final String family;
     private final Optional<TablePointer> pointer;
     private final List<VersionFile> versions;
     private final Map<VersionFile, Optional<TableMetadata>> contents = new HashMap<>();
 
-    Standing(TableFolder home, String family, Optional<TablePointer> pointer, List<VersionFile> versions) {
+    TableStanding(TableFolder home, String family, Optional<TablePointer> pointer, List<VersionFile> versions) {
         this.home = home;
         this.family = family;
         this.pointer = pointer;
@@ -52,16 +55,20 @@ final class Standing {
         }
         VersionFile last = versions.getLast();
         if (stranger().isPresent()) {
-            return lastOwn().or(() -> Optional.of(onlyHighest()));
+            Optional<VersionFile> own = lastOwn();
+            if (own.filter(this::isOutrun).isPresent()) {
+                throw undecidable();
+            }
+            return own.or(() -> Optional.of(onlyHighest()));
         }
         if (lacksLastCommit()) {
             // Reading it fails, as it must. The version before would undo a confirmed write.
             return pointer.map(lost -> VersionFile.numbered(home, lost.version(), false));
         }
-        if (isOverwritten(last)) {
-            throw notSupported("Another program has overwritten " + last.location()
-                    + ", which Weft had committed; to read it regardless, " + howToName(last));
-        }
+        versions.stream().filter(this::isOverwritten).findAny().ifPresent(lost -> {
+            throw notSupported("Another program has overwritten " + lost.location()
+                    + ", which Weft had committed; to read the table regardless, " + howToName(last));
+        });
         // Another program's commit on top of Weft's is read, but not a file that merely has such a name.
         boolean isAstray = live().filter(own -> last.number() > own.version() && !isOf(own, last))
                 .isPresent();
@@ -166,7 +173,27 @@ final class Standing {
                 && versions.get(versions.size() - 2).number() < last.number()) {
             return last;
         }
-        throw notSupported("Only its catalog service or its writers know which version in " + home.location()
+        throw undecidable();
+    }
+
+    /** Whether a service, or a writer that has gone its own way, has a later version of the table with other rows or columns. */
+    private boolean isOutrun(VersionFile own) {
+        TableMetadata table = read(own).orElseThrow();
+        return Stream.concat(
+                        versions.reversed().stream()
+                                .filter(version -> !version.isByNumber())
+                                .limit(1),
+                        Stream.of(versions.getLast()).filter(last -> last.number() > own.number()))
+                .flatMap(version -> read(version).stream())
+                .anyMatch(other -> FileMark.of(other).equals(FileMark.of(table))
+                        && !(other.schema().sameSchema(table.schema())
+                                && Objects.equals(
+                                        other.ref(SnapshotRef.MAIN_BRANCH), table.ref(SnapshotRef.MAIN_BRANCH))));
+    }
+
+    private TrinoException undecidable() {
+        VersionFile last = versions.getLast();
+        return notSupported("Only its catalog service or its writers know which version in " + home.location()
                 + " was committed; attach that service instead, or " + howToName(last));
     }
 
