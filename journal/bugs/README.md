@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 527, 501 are fixed and 26 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 533, 513 are fixed and 20 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -18,7 +18,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
 | LOSS | [A follower with a slow disk acknowledged a new leader's entries without writing them](follower-acknowledged-entries-it-never-wrote.md) |  | fixed |
-| LOSS | [A gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
+| LOSS | [With one gateway, or while fewer than three workers are up, a gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
@@ -32,12 +32,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
 | LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
 | LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
-| LOSS | [A recovery from an old, damaged or half-filled disk can name files that were deleted](recovery-from-an-old-disk-names-deleted-files.md) |  | **open** |
+| LOSS | [A recovery from an old, damaged or half-filled disk named files that were deleted, and said nothing](recovery-from-an-old-disk-names-deleted-files.md) |  | fixed |
 | LOSS | [A recovery took a gateway back to the stump that damage had left of its log](recovery-went-back-to-what-damage-had-left.md) |  | fixed |
 | LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
 | LOSS | [A damaged log that has also lost its mark passed for a whole catalog in a recovery](stump-without-its-mark-passes-for-whole.md) |  | fixed |
 | LOSS | [A recovery that lost an earlier one could use its revisions again, and nobody noticed](two-recoveries-could-share-a-lineage.md) |  | fixed |
 | LOSS | [A worker that had been away for 256 leaders no longer showed up old disks](witness-was-forgotten-after-256-leaders.md) |  | fixed |
+| LOSS | [A gateway that was resumed from a snapshot of its memory could undo a confirmed change, although workers were running](gateway-resumed-from-memory-undid-commits.md) |  | fixed |
 | WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
 | WRONG | [A gateway without a majority went by the attached catalogs that it had last known](dropped-catalog-was-usable-without-a-majority.md) |  | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
@@ -66,12 +67,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
 | PROMISE | [A new gateway took the vote of one that had just come back, and a dead one kept its own](new-gateway-took-the-vote-of-a-returning-one.md) |  | fixed |
 | PROMISE | [Without a majority, many statements that were sent at once took minutes to fail](queued-statements-outlasted-an-outage.md) |  | fixed |
-| PROMISE | [With one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
+| PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
 | PROMISE | [A gateway that had just won an election could take that for a failure of its disk, and give up the lead](won-election-was-taken-for-a-failed-disk.md) |  | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
 | PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |
+| PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
 
 ## SQL
 
@@ -176,7 +178,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
-| LOSS | [A drain gives up the last sound copy if all the others go bad after they were checked](drain-trusts-copies-that-went-bad-after-their-check.md) |  | **open** |
+| LOSS | [A drain gave up the last sound copy if all the others went bad after they were checked](drain-trusts-copies-that-went-bad-after-their-check.md) |  | fixed |
 | LOSS | [Files were collected that a gateway in the midst of a catch-up would have gone back to](files-were-collected-before-a-catch-up-was-whole.md) |  | fixed |
 | LOSS | [After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | fixed |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
@@ -186,6 +188,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A version that was written while two of three nodes lacked their disks was lost when the disks returned](write-was-lost-when-two-of-three-disks-returned.md) |  | fixed |
 | LOSS | [Writes are out of reach if all their holders started without their disks one after another, and the disks are put back together](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | **open** |
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
+| LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
@@ -326,7 +329,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A DELETE of a range also deleted the Iceberg partition of NULL](iceberg-delete-took-the-partition-of-null.md) |  | fixed |
 | LOSS | [Infinity in an Iceberg partition column was stored as zero](iceberg-partition-of-infinity-became-zero.md) |  | fixed |
 | LOSS | [A request of a drop that reached S3 only after the drop had ended deleted a file of the next table of that name](late-deletion-strikes-the-next-table.md) |  | fixed |
-| LOSS | [A search for orphans deletes the data of another Iceberg table in the same folder, if the catalog does not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | **open** |
+| LOSS | [A search for orphans deleted the data of another Iceberg table in the same folder, if the catalog did not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | fixed |
 | LOSS | [A search for orphans deleted the data files of another Iceberg table below its folder data](nested-table-lost-its-data-files.md) |  | fixed |
 | LOSS | [A commit that was paused before its last step landed on the next Iceberg table of that name](paused-commit-landed-on-the-next-table.md) |  | fixed |
 | LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
@@ -350,16 +353,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |
 | LOSS | [Under a truncation of a width above 2^30, filters missed rows of an Iceberg table](very-wide-truncation-hid-rows.md) |  | fixed |
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
+| LOSS | [A REST service that applied a commit and then answered 429 could have the table destroyed](commit-that-was-told-to-slow-down-was-repeated.md) |  | fixed |
+| LOSS | [A server that ignored `If-None-Match` let one commit overwrite another, and a lost answer left a commit in doubt](conditional-writes-were-taken-on-trust.md) |  | fixed |
+| LOSS | [Two writers could both commit one Iceberg version, and one commit was lost](two-writers-committed-one-iceberg-version.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [A bloom filter hid the rows of a widened column, and -0.0](bloom-filter-hid-rows.md) |  | fixed |
 | WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
 | WRONG | [A listing of many attached tables' columns left out one that could not be read, without an error](columns-of-a-schema-leave-out-an-unreadable-table.md) |  | fixed |
-| WRONG | [A load of CSV into a new table cannot always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | fixed |
+| WRONG | [A load of CSV into a new table could not always tell a header from a row](csv-cannot-show-that-it-has-a-header.md) |  | fixed |
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
 | WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
 | WRONG | [A file outside the sample of 16 was silently forced into an attached table's types](files-outside-the-sample-were-converted.md) | E9 | fixed |
-| WRONG | [Read through its folder, a catalog service's Iceberg table can show a version that was never committed](folder-shows-a-version-that-its-service-never-committed.md) |  | **open** |
+| WRONG | [Read through its folder, a catalog service's Iceberg table could show a version that was never committed](folder-shows-a-version-that-its-service-never-committed.md) |  | fixed |
 | WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
@@ -393,7 +399,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A backup to an address of S3 was confirmed, and lay in a local folder](backup-to-an-address-landed-in-a-local-folder.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
-| PROMISE | [A gateway that dies while it changes an Iceberg table in a folder blocks that name once the table is dropped](dead-change-blocks-an-iceberg-tables-name.md) |  | **open** |
+| PROMISE | [A gateway that died while it changed an Iceberg table in a folder blocked that name once the table was dropped](dead-change-blocks-an-iceberg-tables-name.md) |  | fixed |
 | PROMISE | [A gateway that died while it created an Iceberg table left a folder that had to be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | fixed |
 | PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
 | PROMISE | [After a gateway died in dropping a folder of Parquet, no table of that name could be made until a file was deleted by hand](dead-drop-left-a-marker-to-delete-by-hand.md) |  | fixed |
@@ -410,7 +416,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
 | PROMISE | [A commit to an attached Iceberg catalog whose answer was lost was called a failure](unanswered-commit-was-called-a-failure.md) |  | fixed |
-| PROMISE | [A gateway that dies while it withdraws a new attached table leaves a table that gives errors](unconfirmed-table-outlives-its-gateway.md) |  | **open** |
+| PROMISE | [A gateway that died while it withdrew a new attached table left a table that gave errors](unconfirmed-table-outlives-its-gateway.md) |  | fixed |
 | PROMISE | [A large unload that lost its gateway failed on the next one](unload-failed-on-the-next-gateway.md) |  | fixed |
 | PROMISE | [An unload refused `json` values that it used to write](unload-refused-json-that-a-cast-makes.md) |  | fixed |
 | PROMISE | [weft unload replaced a symbolic link by a file, and reset a file's permissions](unload-replaced-links-and-permissions.md) |  | fixed |
