@@ -36,10 +36,9 @@ record ScalingFitter(SourceColumn column) {
             return Scaling.constant(0);
         }
         TameNumbers tame = TameNumbers.ofFeature(numbers);
-        TameNumbers.Mode mode = tame.mode();
-        long varying = tame.count() - mode.count();
+        long varying = tame.varying();
         if (!Rarity.isLearnable(varying, tame.count()) || !Rarity.isLearnable(tame.count(), rows)) {
-            return Scaling.constant(mode.value());
+            return Scaling.constant(tame.mode().value());
         }
         requireSquares(tame);
         double mean = Math.clamp(tame.mean(), tame.min(), tame.max());
@@ -109,7 +108,7 @@ record ScalingFitter(SourceColumn column) {
         double mean = tame.mean();
         double scale = tame.range() == 0 ? 1 : deviationOf(tame);
         // Labels that hardly vary, or are very few, say nothing of how far later ones may lie.
-        if (tame.count() == labels.count() && tame.count() - tame.mode().count() < NUMBERS_FOR_A_RANGE) {
+        if (tame.count() == labels.count() && tame.varying() < NUMBERS_FOR_A_RANGE) {
             return Scaling.unbounded(mean, scale, mean);
         }
         double margin = TameNumbers.LABEL_CAUTION * tame.tameGap();

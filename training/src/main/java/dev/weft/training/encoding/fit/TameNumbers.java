@@ -22,6 +22,9 @@ record TameNumbers(NumberSummary all, int below, int above) {
 
     private static final int FEW_LABELS = 3;
 
+    /** Where nearly all numbers are equal, as claims are 0, only the others show what is usual. Each wild one needs this many. */
+    private static final int VARYING_FOR_A_STRAY = 5;
+
     /** A single value that lies this many ranges away is a code, such as 999999, if at most a quarter of the rows have it. */
     private static final double CODE_GAP_IN_RANGES = 100;
 
@@ -59,12 +62,20 @@ record TameNumbers(NumberSummary all, int below, int above) {
             return true;
         }
         double gap = tail.value(values - 1) - tail.value(values);
-        // Several large labels may well be honest, so only those too scarce to learn from are wild.
-        long few = caution == LABEL_CAUTION
-                ? Math.min(all.count() / 20, Math.max(FEW_LABELS, all.count() / 100_000))
-                : Math.min(all.count() / 20, Math.max(FEW, all.count() / 1000));
-        return (gap > caution * tameGap(tail, values) && tail.countAbove(values) <= few)
-                || (mayBeCode && values == 1 && gap > CODE_GAP_IN_RANGES * range() && tail.count(0) <= all.count() / 4);
+        // Several different large labels may well be honest. One that repeats exactly is more likely a code.
+        long few = caution == LABEL_CAUTION && values > 1
+                ? Math.max(FEW_LABELS, all.count() / 100_000)
+                : Math.max(FEW, all.count() / 1000);
+        long wild = tail.countAbove(values);
+        boolean areStrays = gap > caution * tameGap(tail, values)
+                && wild <= Math.min(few, all.count() / 20)
+                && wild * VARYING_FOR_A_STRAY <= varying();
+        return areStrays
+                || (mayBeCode
+                        && values == 1
+                        && gap > CODE_GAP_IN_RANGES * range()
+                        && wild <= all.count() / 4
+                        && Rarity.isLearnable(varying(), count()));
     }
 
     private double tameGap(Tail tail, int place) {
@@ -90,6 +101,11 @@ record TameNumbers(NumberSummary all, int below, int above) {
 
     long count() {
         return all.count() - all.lowest().countAbove(below) - all.highest().countAbove(above);
+    }
+
+    /** How many of the numbers differ from their mode. */
+    long varying() {
+        return count() - mode().count();
     }
 
     /** A value, and how many of the numbers have it. */

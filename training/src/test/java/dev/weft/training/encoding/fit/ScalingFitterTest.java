@@ -46,6 +46,24 @@ final class ScalingFitterTest {
     }
 
     @Test
+    void oneSmallAmountAmongZerosDoesNotMakeTheLargeOnesWild() {
+        Scaling label = DOUBLES.ofLabel(summary(ROWS, row -> row == 0 ? 15 : row <= 3 ? 4e4 * row : 0));
+        assertThat(label.covers(12e4)).isTrue();
+        assertThat(label.mean()).isCloseTo(24, within(0.01));
+        assertThat(fit(row -> row == 0 ? 15 : row <= 9 ? 4e4 + row : 0).covers(4e4))
+                .isTrue();
+        assertThat(fit(row -> row < 3 ? row + 1 : row < 500 ? 5000 : 0).covers(5000))
+                .isTrue();
+    }
+
+    @Test
+    void aCodeInAFewLabelsIsWild() {
+        Scaling label = DOUBLES.ofLabel(summary(ROWS, row -> row < 8 ? 999_999 : row % 101));
+        assertThat(label.covers(999_999)).isFalse();
+        assertThat(label.scale()).isCloseTo(29.1, within(0.2));
+    }
+
+    @Test
     void aHeavyTailIsHardlyEverTakenForWild() {
         long cut = IntStream.range(0, 100)
                 .filter(seed -> {
