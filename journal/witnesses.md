@@ -121,6 +121,18 @@ The counts below are from before the last rule, by which a forked voter counts o
 | A restarted witness vouches for nobody | 48 of 1,500 in which witnesses get old disks |
 | The witnesses promise a term at a restart | None of 65,000, so the test writes that order out |
 
+## The second reader
+
+Someone who had not written this checked the arguments, and tried the build. They agreed that gateways alone cannot do better. They did not agree
+for one or two workers, or for the only gateway with a worker: a binding seat would close both, at the price of a stop whenever a gateway and that
+worker fail, or with one gateway, that worker. We chose against it, and it stands as an assumption: a machine that is resumed lies about its past.
+
+Before the two faults above were mended, their checks of the promises held, with seeds 380142 (18 faults, 5,786 statements) and 380141 (11 faults,
+3,232 statements). After that, `weft faults --seed 2` kept every rule through four cuts of a minority and a kill of all nodes, and did meet the new stop.
+
+They also found a stall. With a gateway down, a follower and the only worker died together, and the leader named an empty panel that could never
+commit. That kept the restarted follower from asking the witness. The leader now makes sure of a quorum first, which narrows this and does not close it.
+
 ## What is assumed
 
 1. Only a minority of the gateways have forgotten at one time. One that is resumed or put back counts until it has caught up.
