@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 533, 513 are fixed and 20 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 534, 514 are fixed and 20 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -274,6 +274,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Stopping a first job published its random initial weights](untrained-weights-were-published.md) |  | fixed |
 | WRONG | [One wild value gave a wild prediction, or spoiled its column](wild-value-gave-a-wild-prediction.md) |  | fixed |
 | WRONG | [Scoring and export without a tag used a version that had just been withheld](withheld-version-was-scored.md) |  | fixed |
+| WRONG | [The real amounts in a column of zeros were taken for wild](amounts-among-zeros-were-taken-for-wild.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
 | PROMISE | [`training_batch` refuses the iterations that follow the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | **open** |
