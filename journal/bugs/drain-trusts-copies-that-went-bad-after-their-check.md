@@ -17,4 +17,4 @@ And a drain that would leave fewer machines up than files have copies must be fo
 
 **What is left.** Every copy that stays must fail before any is repaired, and the leaver's must be gone too: erased, expired, or given up for room. That is the loss of every copy at once, which the store does not promise to survive.
 
-**Cost.** Shrinking a cluster of three, or replacing its dead gateway under a new name, takes `--force`. The outside reproduction B14 drains a frozen gateway of three as its set-up, and now stops there. `DrainedGatewayTest` and `CatalogRecoveryTest.aDrainedGatewayThatLeadsHandsTheLeadOver` show its case.
+**Cost.** Shrinking a cluster of three, or replacing its dead gateway under a new name, takes `--force`. The outside reproduction B14 drains a frozen gateway of three as its set-up, and now stops there. `DrainedGatewayTest` and `CatalogRecoveryTest.aDrainedGatewayThatLeadsHandsTheLeadOver` show its case. With `--force` added it holds, as do B6 and I3, which otherwise hold only because their drain is refused.
