@@ -133,6 +133,10 @@ Before the two faults above were mended, their checks of the promises held, with
 They also found a stall. With a gateway down, a follower and the only worker died together, and the leader named an empty panel that could never
 commit. That kept the restarted follower from asking the witness. The leader now makes sure of a quorum first, which narrows this and does not close it.
 
+One fault in the wiring showed in `GatewayFailureTest`, once. The leader still remembered what a removed gateway had acknowledged when that became a
+voter again, took its first answer for lost entries, and restarted its appender. Ratis drops the appender of a newcomer instead, so it was sent nothing more.
+A new appender now begins with nothing acknowledged.
+
 ## What is assumed
 
 1. Only a minority of the gateways have forgotten at one time. One that is resumed or put back counts until it has caught up.

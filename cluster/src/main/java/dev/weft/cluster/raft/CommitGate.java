@@ -58,9 +58,14 @@ final class CommitGate {
         return term;
     }
 
-    /** @param index how far the follower has synced this leader's log, which is -1 once it is found to have lost entries */
+    /** @param index how far the follower has synced this leader's log */
     void acknowledged(Address follower, long index) {
         update(() -> synced.put(follower, index));
+    }
+
+    /** The follower has lost entries, or is a voter again and is sent the log from its start. */
+    synchronized void forget(Address follower) {
+        synced.remove(follower);
     }
 
     synchronized long acknowledgedBy(Address follower) {

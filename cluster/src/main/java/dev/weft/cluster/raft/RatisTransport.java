@@ -227,7 +227,6 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     /** Ratis never lowers its idea of what a follower holds, so one that has lost entries needs a fresh appender. */
     private void restartIfEntriesAreLost(Link link, long nextIndex) throws IOException {
         if (link.appender.isRunning() && nextIndex <= acknowledgedBy(link.follower)) {
-            link.commits.acknowledged(link.follower, -1);
             link.appender.getLeaderState().restart(link.appender);
             throw new InterruptedIOException("The follower has lost entries");
         }
@@ -349,8 +348,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-        links.put(
-                follower.getId(), new Link(appender, commitsOf(server.getInfo().getCurrentTerm())));
+        Link link = new Link(appender, commitsOf(server.getInfo().getCurrentTerm()));
+        link.commits.forget(link.follower);
+        links.put(follower.getId(), link);
         return appender;
     }
 
