@@ -88,7 +88,8 @@ final class PanelKeeper {
                 .collect(toUnmodifiableSet());
         Panel wanted = Panel.of(term, seats, quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
-            // A panel counts once it is in the log, and one that can never commit would keep a restart from the witnesses.
+            // A panel counts once it is in the log, and one that can never commit would keep a restart from the
+            // witnesses.
             leadership.readIndex();
             Transaction naming = LogEntries.naming(wanted);
             leadership.reign().submit(naming.requestId(), naming.encode(), Deadline.after(SUBMIT_WAIT));

@@ -38,8 +38,6 @@ import java.util.function.Supplier;
 
 /** One run of a node's process: the real store, on a cluster that is as slow and stale as its contract allows. */
 final class StoreProcess extends SimulatedProcess {
-    static final Duration RETENTION = Duration.ofDays(1);
-
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     final Node node;
@@ -71,14 +69,14 @@ final class StoreProcess extends SimulatedProcess {
                 boolean mustBeKept = name.startsWith("kept/")
                         || (!name.startsWith("draft-")
                                 && FileRef.parse(name).id().isKept());
-                assertThat(mustBeKept && !disk.full && world.wallClockSkip.isZero())
+                assertThat(mustBeKept && !disk.full && world.wallClockSkip.compareTo(world.retention) < 0)
                         .as("%s deleted %s, with room and time left", node.member.id(), name)
                         .isFalse();
             }
         };
         KeptCopies kept;
         try {
-            kept = new KeptCopies(disk.mount(observer), RETENTION, world::wallClock);
+            kept = new KeptCopies(disk.mount(observer), world.retention, world::wallClock);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

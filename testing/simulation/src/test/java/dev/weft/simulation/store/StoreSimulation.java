@@ -28,8 +28,8 @@ final class StoreSimulation {
     private final StoreLedger ledger;
     private boolean storming = true;
 
-    StoreSimulation(long seed, boolean withRecoveries) {
-        world = new StoreWorld(seed, withRecoveries, this::boot);
+    StoreSimulation(long seed, StoreWorld.Variant variant) {
+        world = new StoreWorld(seed, variant, this::boot);
         ledger = new StoreLedger(world);
     }
 
@@ -114,7 +114,7 @@ final class StoreSimulation {
 
     /** Kept copies go when their time is up, but for those of a group that a dead disk keeps from being whole. */
     private void checkExpiry() {
-        world.wallClockSkip = StoreProcess.RETENTION.multipliedBy(2);
+        world.wallClockSkip = world.retention.multipliedBy(2);
         world.scheduler.sleep(Duration.ofSeconds(10));
         assertThat(world.nodes.stream()
                         .filter(node -> !node.disk.dead)

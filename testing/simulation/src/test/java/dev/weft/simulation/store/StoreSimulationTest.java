@@ -3,6 +3,7 @@ package dev.weft.simulation.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.simulation.machine.Seeds;
+import dev.weft.simulation.store.StoreWorld.Variant;
 import dev.weft.simulation.time.InSimulatedTime;
 import java.util.Arrays;
 import java.util.Map;
@@ -30,7 +31,16 @@ final class StoreSimulationTest {
 
     @Test
     void losesNothingUnderFaultsAndThenHeals() {
-        Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed, false).run());
+        losesNothing(Variant.WITH_RETENTION);
+    }
+
+    @Test
+    void losesNothingWhenUnneededCopiesGoAtOnce() {
+        losesNothing(Variant.WITHOUT_RETENTION);
+    }
+
+    private static void losesNothing(Variant variant) {
+        Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed, variant).run());
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("write", "read", "restore", "drop");
             assertThat(totals.keySet())
@@ -42,7 +52,8 @@ final class StoreSimulationTest {
 
     @Test
     void findsTheKeptFilesThatAnOldCatalogNames() {
-        Map<String, Long> totals = Seeds.run(Seeds.count(30), seed -> new StoreSimulation(seed, true).run());
+        Map<String, Long> totals =
+                Seeds.run(Seeds.count(30), seed -> new StoreSimulation(seed, Variant.WITH_RECOVERIES).run());
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("recovery", "wait for a kept copy");
         }
@@ -51,12 +62,12 @@ final class StoreSimulationTest {
     /** In this schedule both copies that stay go bad in the seconds between their check and the end of a drain. */
     @Test
     void takesBackTheCopyOfALeaver() {
-        assertThat(new StoreSimulation(9306685, false).run()).containsKey("wait for a kept copy");
+        assertThat(new StoreSimulation(9306685, Variant.WITH_RETENTION).run()).containsKey("wait for a kept copy");
     }
 
     @Test
     void aSeedReplays() {
-        assertThat(new StoreSimulation(Seeds.FIRST, true).run())
-                .isEqualTo(new StoreSimulation(Seeds.FIRST, true).run());
+        assertThat(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run())
+                .isEqualTo(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run());
     }
 }

@@ -49,8 +49,16 @@ final class StoreWorld extends SimulatedWorld {
     /** The nodes that have drained and left, with their disks as they were. */
     final List<Node> departed = new ArrayList<>();
 
-    /** Whether clients also write checkpoints, and the catalog is recovered from old copies. */
+    enum Variant {
+        /** No unneeded copy is kept, so none can hide that a file was collected too early. */
+        WITHOUT_RETENTION,
+        WITH_RETENTION,
+        /** Clients also write checkpoints, and the catalog is recovered from old copies. */
+        WITH_RECOVERIES
+    }
+
     final boolean withRecoveries;
+    final Duration retention;
 
     /** How far the wall clock has been put forward. */
     Duration wallClockSkip = Duration.ZERO;
@@ -70,9 +78,10 @@ final class StoreWorld extends SimulatedWorld {
     private final Consumer<StoreProcess> onBoot;
     private int names;
 
-    StoreWorld(long seed, boolean withRecoveries, Consumer<StoreProcess> onBoot) {
+    StoreWorld(long seed, Variant variant, Consumer<StoreProcess> onBoot) {
         super(new Random(seed), new Scheduler(new Random(~seed)));
-        this.withRecoveries = withRecoveries;
+        this.withRecoveries = variant == Variant.WITH_RECOVERIES;
+        this.retention = variant == Variant.WITHOUT_RETENTION ? Duration.ZERO : Duration.ofDays(1);
         this.onBoot = onBoot;
     }
 
