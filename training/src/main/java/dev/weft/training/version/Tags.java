@@ -1,5 +1,7 @@
 package dev.weft.training.version;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -7,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,8 +17,9 @@ import java.util.TreeMap;
  * The names that a model's versions have been given. A version with a tag is kept.
  *
  * @param withheld the last result that its job was meant to publish, and did not
+ * @param accepted the kept versions that a person has published in spite of their flaw
  */
-public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
+public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld, Set<Long> accepted) {
     /** The tag that production reads. It never names a lower version than it did before. */
     public static final String PUBLISHED = "published";
 
@@ -24,6 +28,7 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
 
     public Tags {
         versions = Collections.unmodifiableSortedMap(new TreeMap<>(versions));
+        accepted = accepted == null ? Set.of() : ImmutableSortedSet.copyOf(accepted);
     }
 
     /**
@@ -32,7 +37,7 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
      */
     public static Tags of(Snapshot snapshot, Model model) {
         return snapshot.get(key(model), Tags.class).orElseGet(() -> {
-            Tags none = new Tags(new TreeMap<>(), Optional.empty());
+            Tags none = new Tags(new TreeMap<>(), Optional.empty(), Set.of());
             return Versions.latest(snapshot, model)
                     .map(latest -> none.with(PUBLISHED, latest.number()))
                     .orElse(none);
@@ -71,17 +76,25 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld) {
         if (changed.keySet().stream().filter(name -> !name.equals(PUBLISHED)).count() > TAGS_MAX) {
             throw ModelException.invalid("A model has at most %d tags; drop one first", TAGS_MAX);
         }
-        return new Tags(changed, withheld);
+        return new Tags(changed, withheld, accepted);
     }
 
     Tags without(String tag) {
         SortedMap<String, Long> changed = new TreeMap<>(versions);
         changed.remove(tag);
-        return new Tags(changed, withheld);
+        return new Tags(changed, withheld, accepted);
     }
 
     Tags withholding(long version) {
-        return new Tags(versions, Optional.of(version));
+        return new Tags(versions, Optional.of(version), accepted);
+    }
+
+    Tags accepting(long version) {
+        return new Tags(versions, withheld, Sets.union(accepted, Set.of(version)));
+    }
+
+    Tags ofOnly(Set<Long> kept) {
+        return new Tags(versions, withheld, Sets.intersection(accepted, kept));
     }
 
     static String key(Model model) {

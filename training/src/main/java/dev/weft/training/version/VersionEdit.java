@@ -78,7 +78,7 @@ public final class VersionEdit {
                     published, model.name(), version);
         }
         if (record.standing().flaw().isPresent()) {
-            replace(record.judged(standing -> standing.withFlaw(Optional.empty())));
+            tags = tags.accepting(version);
         }
         return put(Tags.PUBLISHED, version);
     }
@@ -112,10 +112,11 @@ public final class VersionEdit {
         if (versions.isEmpty()) {
             return transaction;
         }
+        Set<Long> kept = kept();
+        tags = tags.ofOnly(kept);
         if (!snapshot.get(Tags.key(model), Tags.class).equals(Optional.of(tags))) {
             transaction.put(Tags.key(model), tags);
         }
-        Set<Long> kept = kept();
         Sets.difference(versions.keySet(), kept).forEach(number -> transaction.delete(Versions.key(model, number)));
         Set<Long> needed = kept.stream().map(recipes::lowerKey).collect(Collectors.toSet());
         Sets.difference(recipes.keySet(), needed).forEach(after -> transaction.delete(recipes.get(after)));

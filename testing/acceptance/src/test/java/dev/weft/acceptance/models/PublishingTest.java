@@ -155,6 +155,13 @@ final class PublishingTest {
 
         sql.execute("ALTER MODEL misled PUBLISH");
         assertThat(sql.rows(scoring("predict", "misled", ""))).hasSize(1000);
+
+        // That holds for good, so production can come back to it.
+        sql.execute("TRAIN MODEL misled FOR 40 ITERATIONS");
+        sql.execute("ALTER MODEL misled PUBLISH");
+        sql.execute("ALTER MODEL misled RESTORE VERSION 40");
+        assertThat(sql.value("SELECT restored_from FROM misled.versions WHERE contains(tags, 'published')"))
+                .isEqualTo(40L);
     }
 
     @Test

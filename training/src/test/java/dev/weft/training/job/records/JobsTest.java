@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -328,7 +329,7 @@ final class JobsTest {
         var result = new Version(20, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(120));
         apply(Jobs.commit(now(), bad, 10, result, LEASE));
         apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
-        var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty());
+        var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty(), Set.of());
         apply(Transaction.on(now())
                 .put(now().scan("tags/").getFirst().key(), ofFormat1)
                 .build());
