@@ -7,10 +7,12 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.StoredFile;
 import dev.weft.store.lease.NodeClaims;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.version.Version;
 import java.util.List;
+import java.util.Optional;
 
 /** Bugs that the simulation must catch. Most are planted in the real code, by the stand-ins below. */
 public enum Plant {
@@ -51,8 +53,9 @@ public enum Plant {
         }
     }
 
-    public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
-        Transaction guarded = Jobs.commit(snapshot, run, parent, version, lease);
+    public static Transaction commit(
+            Snapshot snapshot, RunId run, long parent, Version version, Lease lease, Optional<RowCounts> counts) {
+        Transaction guarded = Jobs.commit(snapshot, run, parent, version, lease, counts);
         return NO_FENCING.isIn(World.current())
                 ? new Transaction(
                         guarded.requestId(),
