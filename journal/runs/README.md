@@ -16,6 +16,17 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | 400 machines of one core | before | 93ebad7 | 419 |  |
 | 400 machines of one core | mixed | 38843a5 | 560 | 1.34 |
 
+## `desk` on eight cores of a virtual AMD EPYC with AVX2, which ran nothing else
+
+| Run | Commit | Precision | Seconds | Whole, samples/s | Share | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [2027-01-08 14:42:42](20270108T144242-desk-19a2af7.json) | 19a2af7 | float32 | 150 | 1,526 | 62.8% | 1,675 | 68.9% | 1.88 | 0.21 | 0.28 | 0.07 | 0.43 |  |
+| [2027-01-08 14:46:19](20270108T144619-desk-b7e365e.json) | b7e365e | float32 | 152 | 2,053 | 71.7% | 2,205 | 77.0% | 1.52 | 0.14 | 0.15 | 0.04 | 0.43 |  |
+| [2027-01-08 14:49:46](20270108T144946-desk-19a2af7.json) | 19a2af7 | float32 | 150 | 1,989 | 66.9% | 2,095 | 70.5% | 1.55 | 0.15 | 0.21 | 0.05 | 0.43 |  |
+| [2027-01-08 14:53:15](20270108T145315-desk-b7e365e.json) | b7e365e | float32 | 151 | 1,957 | 65.4% | 1,993 | 66.6% | 1.60 | 0.15 | 0.22 | 0.08 | 0.43 |  |
+| [2027-01-08 14:56:48](20270108T145648-desk-19a2af7.json) | 19a2af7 | float32 | 150 | 1,667 | 58.0% | 1,757 | 61.1% | 1.73 | 0.17 | 0.36 | 0.08 | 0.43 |  |
+| [2027-01-08 15:00:24](20270108T150024-desk-b7e365e.json) | b7e365e | float32 | 152 | 1,619 | 58.2% | 1,701 | 61.1% | 1.77 | 0.18 | 0.39 | 0.08 | 0.43 |  |
+
 ## `desk` on eight cores of a virtual Xeon with AVX-512, whose other 24 cores were overloaded
 
 | Run | Commit | Precision | Seconds | Whole, samples/s | Share | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
