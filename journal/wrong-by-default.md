@@ -31,7 +31,7 @@ Each is shown by a test of ours instead, which someone who wrote neither has com
 |---|---|---|
 | Case 09, class weights | Its ninth night is 2.9% worse in the weighted loss and is rightly withheld, and it then scores without a version | `PublishingTest.withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows` |
 | F3, a holdout of repeated rows | Its rows have no signal, so its model is no better than a constant, and it scores without a version | `feed/repeated-rows.sql` |
-| B14, a drained gateway that leads | It drains one of three machines without `--force` | `DrainedLeaderTest`. The first two tests that we offered were judged weaker |
+| B14, a drained gateway that leads | It drains one of three machines without `--force` | `DrainedLeaderTest`. It was judged slightly weaker, since it repeats `TRAIN` for 180 s where the script sends one and waits 60 |
 
 ## What the second looks found
 
@@ -47,3 +47,18 @@ Someone who had not written it used each larger change for about half an hour, w
 
 The suite then found that publishing by hand rewrote a version's record, which the simulation forbids. The tags now note that verdict instead. It also showed that a planted fault had come loose from a method that gained an argument.
 A larger charge for each checkpoint had refused `weft faults` on small heaps, and is as it was again.
+
+## The checks on the merged build
+
+These ran on 67a988ca, all at once, at a load of up to 160. So few faults fitted, and the waits say little.
+
+| Check | Outcome |
+|---|---|
+| The 19 cases | 18 hold, and case 09 stops as said above |
+| The 161 older reproductions but H4 | 106 hold, B14 and F3 stop as said above, and **53 had not been run** to their end: C7, C8, C9, C10, C11, C12, C13, C14, C15, C16, C17, C18, D1, D2, D3, D4, D5, D6, D7, D8, D9, D10, D11, D12, D13, D14, D15, D16, D17, E16, E18, E20, E21, E22, E23, E24, E25, E26, E27, E28, E29, E30, E31, I3, I4, I5, J1, J2, J3, J4, J5, J6, K1 |
+| The outside checker, seed 81457 | 7 faults and 8,626 statements. All 28 rules held |
+| `weft faults`, seed 81458 | 3 wiped disks, 2 drains and a recovery, and 5,122 statements. All 22 were kept. It drew no kill of a gateway and no old disk |
+| A newcomer, with the README and the tutorial | Added a node, undid a bad night and restored a table, each one link from the manual's index. Six pages were mended where they stumbled |
+
+The reader of the changed tests left three objections that are not yet met. The store's simulation still has its excuse for kept copies when it runs without retention, and never withdraws that excuse once a file is repaired.
+`UpgradeTest` adds `mask_rate = 0` to what `SHOW CREATE MODEL` prints, and no longer compares the bits of `classifier`, whose NULLs get flags when it is fitted again.
