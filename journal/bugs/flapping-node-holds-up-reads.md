@@ -5,7 +5,7 @@
 - **State:** open
 - **Found by:** the fault campaign
 - **Reproduction:** none
-- **Test:** `FailureDetectorTest.aMemberThatKeepsFallingSilentIsTakenForDown`, which shows the cause and times no query
+- **Test:** `SicknessTest.aMemberThatKeepsFallingSilentGetsNoWork`, which shows the cause and times no query
 - **Known issue:** While a node keeps falling silent for under 4.5 s at a time, queries that use it can take 20 s instead of two. Their answers are right. Stop that node, and queries go on without it.
 
 **How it showed.** The fault `flapping` made reads miss their target of 10 s three times in [the fault campaign](../fault-campaign.md), and that was never traced.

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** A7, which holds now: a commit after 26 s, on busy cores
-- **Test:** `JobStateMachineTest.aNodeThatReportsButCannotBeCalledIsNamedAndLeftOut`, `FailureDetectorTest.aMemberThatCannotBeCalledIsDownInSpiteOfItsHeartbeats`, `HeartbeatMonitorTest`
+- **Test:** `JobStateMachineTest.aNodeThatReportsButCannotBeCalledIsNamedAndLeftOut`, `JudgeTest.aMemberThatCannotBeCalledIsDownInSpiteOfItsHeartbeats`, `HeartbeatMonitorTest`
 
 **How it showed.** Behind a firewall rule that let its own calls through, a worker kept reporting, and only the general patience of a minute ended the attempt.
 

@@ -3,9 +3,9 @@ package dev.weft.cluster;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
@@ -56,7 +56,7 @@ public interface ClusterNode extends AutoCloseable {
     Secret secret();
 
     /** Why this node's disk cannot be written, if it cannot. It is found out within about a second. */
-    default Optional<NodeTrouble> diskTrouble() {
+    default Optional<Ailment> diskTrouble() {
         return Optional.empty();
     }
 

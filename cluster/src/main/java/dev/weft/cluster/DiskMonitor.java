@@ -7,7 +7,7 @@ import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.cluster.base.DiskRoom;
-import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.health.Ailment;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +31,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     private final Path directory;
     private final BackgroundLoop loop;
-    private volatile Optional<NodeTrouble> found = Optional.empty();
+    private volatile Optional<Ailment> found = Optional.empty();
     private volatile Optional<Deadline> answerDue = Optional.empty();
 
     DiskMonitor(Path directory) {
@@ -39,13 +39,13 @@ public final class DiskMonitor implements AutoCloseable {
         loop = BackgroundLoop.start("disk-monitor", () -> PERIOD, this::look);
     }
 
-    Optional<NodeTrouble> trouble() {
-        return answerDue.filter(Deadline::passed).isPresent() ? Optional.of(NodeTrouble.DISK_FAILING) : found;
+    Optional<Ailment> trouble() {
+        return answerDue.filter(Deadline::passed).isPresent() ? Optional.of(Ailment.DISK_FAILING) : found;
     }
 
     private void look() {
         answerDue = Optional.of(Deadline.after(ANSWER_TIME_MAX));
-        Optional<NodeTrouble> now = probe();
+        Optional<Ailment> now = probe();
         answerDue = Optional.empty();
         if (!now.equals(found) && !Thread.currentThread().isInterrupted()) {
             found = now;
@@ -55,13 +55,13 @@ public final class DiskMonitor implements AutoCloseable {
         }
     }
 
-    private Optional<NodeTrouble> probe() {
+    private Optional<Ailment> probe() {
         try {
-            long needed = DiskReserve.BYTES + (found.equals(Optional.of(NodeTrouble.DISK_FULL)) ? MARGIN_BYTES : 0);
+            long needed = DiskReserve.BYTES + (found.equals(Optional.of(Ailment.DISK_FULL)) ? MARGIN_BYTES : 0);
             // Kept files give way here for the writers that do not ask: the catalog's log, the other logs, other
             // programs.
             if (DiskRoom.under(directory).make(DiskReserve.BYTES + MARGIN_BYTES) < needed) {
-                return Optional.of(NodeTrouble.DISK_FULL);
+                return Optional.of(Ailment.DISK_FULL);
             }
             try (FileChannel file = FileChannel.open(directory.resolve("disk-probe"), CREATE, WRITE)) {
                 file.write(ByteBuffer.allocate(1));
@@ -70,7 +70,7 @@ public final class DiskMonitor implements AutoCloseable {
             return Optional.empty();
         } catch (IOException e) {
             LOG.debug(e, "The disk failed its probe");
-            return Optional.of(NodeTrouble.DISK_FAILING);
+            return Optional.of(Ailment.DISK_FAILING);
         }
     }
 

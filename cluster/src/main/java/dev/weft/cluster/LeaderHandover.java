@@ -3,15 +3,14 @@ package dev.weft.cluster;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.raft.RaftCatalog;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Passes the lead, and with it the jobs' drivers, from a gateway that is in trouble to one that is not. Raft would keep
@@ -44,25 +43,18 @@ final class LeaderHandover implements AutoCloseable {
         });
     }
 
-    /**
-     * The trouble for which a gateway should give up the lead. Only its disk counts: a new leader costs every job an
-     * attempt, and a client must not be able to cause that with stuck queries.
-     */
-    private Optional<NodeTrouble> troubleOf(Member gateway) {
-        return NodeTrouble.Part.DISK.troubleOf(membership, gateway.id());
+    private boolean canLead(Member gateway) {
+        return membership.isFitFor(Duty.LEADING, gateway.id());
     }
 
     private void handOverIfNeeded() {
         if (catalog.leadsThoughRemoved()) {
             // No node sends it heartbeats, so it cannot tell which of the others are alive.
             handOver(membership.members(), "it has been drained");
-        } else if (catalog.isLeader()) {
-            troubleOf(membership.self())
-                    .ifPresent(trouble -> handOver(
-                            membership.alive().stream()
-                                    .filter(member -> troubleOf(member).isEmpty())
-                                    .toList(),
-                            trouble.description()));
+        } else if (catalog.isLeader() && !canLead(membership.self())) {
+            handOver(
+                    membership.alive().stream().filter(this::canLead).toList(),
+                    membership.verdict(membership.self().id()).reason().orElse("it was unwell"));
         }
     }
 
@@ -86,9 +78,8 @@ final class LeaderHandover implements AutoCloseable {
         List<Member> ready = catalog.isLeader()
                         && !SqlReadiness.isReady(membership, membership.self().id())
                 ? membership.alive().stream()
-                        .filter(member -> member.gateway()
-                                && SqlReadiness.isReady(membership, member.id())
-                                && troubleOf(member).isEmpty())
+                        .filter(member ->
+                                member.gateway() && SqlReadiness.isReady(membership, member.id()) && canLead(member))
                         .toList()
                 : List.of();
         if (ready.isEmpty()) {

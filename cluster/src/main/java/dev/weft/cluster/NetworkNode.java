@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.HeartbeatMonitor;
 import dev.weft.cluster.membership.HeartbeatSender;
@@ -13,7 +14,6 @@ import dev.weft.cluster.membership.Liveness;
 import dev.weft.cluster.membership.LocalReports;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.raft.Witness;
@@ -92,9 +92,9 @@ final class NetworkNode implements ClusterNode {
                 liveness = workerLiveness.get();
             }
             parts.register(joiner.rejoinAfterRecoveries(catalog)::close);
-            LocalReports reports = new LocalReports(self.id(), bootId);
+            LocalReports reports = new LocalReports(self.id(), bootId, clock());
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
-            NodeTrouble.Part.DISK.publish(membership, disk::trouble);
+            membership.observations().watch(disk::trouble);
             if (catalog instanceof RaftCatalog replicated) {
                 parts.register(new LeaderHandover(replicated, membership)::close);
                 parts.register(
@@ -223,7 +223,7 @@ final class NetworkNode implements ClusterNode {
     }
 
     @Override
-    public Optional<NodeTrouble> diskTrouble() {
+    public Optional<Ailment> diskTrouble() {
         return disk.trouble();
     }
 

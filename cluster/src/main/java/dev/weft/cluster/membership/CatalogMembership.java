@@ -6,6 +6,9 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Observations;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
@@ -106,6 +109,17 @@ public final class CatalogMembership implements Membership {
     @Override
     public boolean isAlive(String id) {
         return member(id).isPresent() && (id.equals(asStarted.id()) || !liveness.isDown(id));
+    }
+
+    @Override
+    public Verdict verdict(String id) {
+        Verdict verdict = liveness.verdict(id);
+        return isAlive(id) ? verdict.without(Ailment.DOWN) : verdict.with(Ailment.DOWN);
+    }
+
+    @Override
+    public Observations observations() {
+        return reports.observations();
     }
 
     @Override

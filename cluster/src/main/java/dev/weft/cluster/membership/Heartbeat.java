@@ -2,8 +2,10 @@ package dev.weft.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.catalog.Delta;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,5 +16,10 @@ import java.util.Set;
 record Heartbeat(String clusterId, @JsonProperty("pulse") NodeReport report, Optional<Delta.Since> following) {
     static final Endpoint<Heartbeat, Reply> ENDPOINT = new Endpoint<>("member.heartbeat", Heartbeat.class, Reply.class);
 
-    record Reply(Optional<Address> leader, Set<String> down, Optional<Delta> news) {}
+    /** @param ailing the nodes that have each ailment, so that a reply grows only with the nodes that are not well */
+    record Reply(Optional<Address> leader, Map<Ailment, Set<String>> ailing, Optional<Delta> news) {
+        Set<String> down() {
+            return ailing.getOrDefault(Ailment.DOWN, Set.of());
+        }
+    }
 }

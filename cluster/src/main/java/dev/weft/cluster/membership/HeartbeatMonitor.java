@@ -2,6 +2,7 @@ package dev.weft.cluster.membership;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
@@ -10,6 +11,12 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogService;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Evidence;
+import dev.weft.cluster.health.Judge;
+import dev.weft.cluster.health.Judge.Turn;
+import dev.weft.cluster.health.Verdict;
+import dev.weft.cluster.health.Verdict.Standing;
 import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
@@ -17,16 +24,18 @@ import dev.weft.cluster.rpc.Unreachable;
 import io.airlift.log.Logger;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Answers heartbeats on a gateway, and runs the {@link FailureDetector} on them. */
+/** Answers heartbeats on a gateway, and runs the {@link Judge} on them. */
 public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private static final Logger log = Logger.get(HeartbeatMonitor.class);
     private static final Duration TICK = Duration.ofMillis(200);
@@ -37,12 +46,14 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private final Supplier<Optional<Address>> leader;
     private final Clock clock;
     private final Executor listenerThread;
-    private final FailureDetector detector = new FailureDetector();
+    private final Judge judge = new Judge();
+    private final Map<String, NodeReport> lastReports = new ConcurrentHashMap<>();
     private final Listeners<Change> listeners = new Listeners<>();
     private final BackgroundLoop loop;
     private final Set<String> doubted = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
-    private volatile Set<String> down = Set.of();
+    private volatile Map<String, Verdict> verdicts = Map.of();
+    private volatile Map<Ailment, Set<String>> forWorkers = Map.of();
     private long trackedRevision = -1;
     private long lastTickNanos;
 
@@ -64,8 +75,9 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
             if (!beat.clusterId().equals(clusterId)) {
                 throw new ClusterException("That gateway belongs to another cluster");
             }
-            heard(beat.report());
-            return new Heartbeat.Reply(leader.get(), down, beat.following().map(service::news));
+            heard(beat.report(), beat.report().evidence());
+            return new Heartbeat.Reply(
+                    leader.get(), forWorkers, beat.following().map(service::news));
         });
         // This thread is virtual, as the handlers' are, so whatever delays heartbeats on this side also stops the clock
         // that times them.
@@ -99,7 +111,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
                             .filter(this::missesAProbe)
                             .isPresent()) {
                 synchronized (this) {
-                    announce(detector.uncallable(id));
+                    announce(judge.uncallable(id));
                 }
                 clock.sleep(CHECK_TIMEOUT);
             }
@@ -107,7 +119,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
             // The node is stopping.
         } finally {
             synchronized (this) {
-                detector.callable(id);
+                judge.callable(id);
             }
             doubted.remove(id);
         }
@@ -123,23 +135,29 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     }
 
     private synchronized void goneUnlessHeardSince(String id, Optional<NodeReport> before) {
-        if (detector.lastReport(id).orElse(null) == before.orElse(null)) {
-            announce(detector.gone(id));
+        if (lastReports.get(id) == before.orElse(null)) {
+            announce(judge.gone(id));
         }
     }
 
-    private synchronized void heard(NodeReport nodeReport) {
-        if (detector.lastReport(nodeReport.nodeId()).isEmpty()) {
+    private synchronized void heard(NodeReport report, Evidence evidence) {
+        String id = report.nodeId();
+        if (!lastReports.containsKey(id)) {
             trackMembers();
         }
-        announce(detector.heard(nodeReport));
+        List<Turn> turns = judge.heard(id, report.bootId(), evidence);
+        if (judge.isAlive(id)) {
+            lastReports.put(id, report);
+        }
+        announce(turns);
     }
 
     private synchronized void tick() {
         trackMembers();
         long now = clock.nanos();
-        announce(detector.tick(Duration.ofNanos(now - lastTickNanos)));
+        announce(judge.tick(Duration.ofNanos(now - lastTickNanos)));
         lastTickNanos = now;
+        publishVerdicts();
     }
 
     private void trackMembers() {
@@ -147,36 +165,63 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
         if (snapshot.revision() != trackedRevision) {
             trackedRevision = snapshot.revision();
             Set<String> ids = Member.allIn(snapshot).stream().map(Member::id).collect(toSet());
-            announce(detector.track(ids));
-            down = down.stream().filter(ids::contains).collect(toSet());
+            judge.excuse(Absence.allIn(snapshot).stream().map(Absence::node).collect(toSet()));
+            announce(judge.track(ids));
         }
     }
 
-    private void announce(List<Change> changes) {
-        if (changes.isEmpty()) {
+    private void announce(List<Turn> turns) {
+        if (turns.isEmpty()) {
             return;
         }
-        Set<String> next = new HashSet<>(down);
-        for (Change change : changes) {
-            if (!change.alive()) {
-                next.add(change.nodeId());
-                log.info("Node %s is down", change.nodeId());
-            } else if (next.remove(change.nodeId())) {
-                log.info("Node %s is back", change.nodeId());
-            }
+        turns.stream().map(Turn::node).filter(id -> !judge.isAlive(id)).forEach(lastReports::remove);
+        publishVerdicts();
+        listenerThread.execute(() -> turns.forEach(turn -> listeners.tell(new Change(turn.node(), turn.alive()))));
+    }
+
+    private void publishVerdicts() {
+        Map<String, Verdict> next = judge.verdicts();
+        if (next.equals(verdicts)) {
+            return;
         }
-        down = next;
-        listenerThread.execute(() -> changes.forEach(listeners::tell));
+        Sets.union(verdicts.keySet(), next.keySet())
+                .forEach(id -> logChange(id, verdict(id), next.getOrDefault(id, Verdict.WELL)));
+        Map<Ailment, Set<String>> ailing = new EnumMap<>(Ailment.class);
+        next.forEach((id, verdict) -> verdict.findings()
+                .keySet()
+                .forEach(ailment ->
+                        ailing.computeIfAbsent(ailment, _ -> new TreeSet<>()).add(id)));
+        // Only gateways place the work that a starting node cannot do, and a thousand nodes may be starting at once.
+        ailing.remove(Ailment.STARTING);
+        verdicts = next;
+        forWorkers = ailing;
+    }
+
+    private void logChange(String id, Verdict before, Verdict now) {
+        if (now.has(Ailment.DOWN) && !before.has(Ailment.DOWN)) {
+            log.info("Node %s is down", id);
+        } else if (before.has(Ailment.DOWN) && judge.isAlive(id)) {
+            log.info("Node %s is back", id);
+        } else if (now.standing() == Standing.SICK && !now.equals(before)) {
+            log.warn("Node %s is sick: %s", id, now.reason().orElseThrow());
+        } else if (before.standing() == Standing.SICK && now.standing() == Standing.WELL) {
+            log.info("Node %s is well again", id);
+        }
     }
 
     @Override
     public boolean isDown(String id) {
-        return down.contains(id);
+        return verdict(id).has(Ailment.DOWN);
+    }
+
+    @Override
+    public Verdict verdict(String id) {
+        return verdicts.getOrDefault(id, Verdict.WELL);
     }
 
     @Override
     public synchronized Optional<NodeReport> lastReport(String id) {
-        return detector.lastReport(id);
+        return Optional.ofNullable(lastReports.get(id));
     }
 
     @Override

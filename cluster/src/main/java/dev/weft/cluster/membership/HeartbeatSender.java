@@ -3,6 +3,7 @@ package dev.weft.cluster.membership;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Delta;
+import dev.weft.cluster.health.Judge;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
@@ -19,9 +20,6 @@ import java.util.function.Function;
 public final class HeartbeatSender implements AutoCloseable {
     private static final Logger log = Logger.get(HeartbeatSender.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
-    private static final long INTERVAL_MILLIS_MIN = 250;
-    private static final long INTERVAL_MILLIS_MAX = 1000;
-    private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
 
     private final String clusterId;
     private final LocalReports reports;
@@ -30,7 +28,7 @@ public final class HeartbeatSender implements AutoCloseable {
     private final Optional<WorkerLiveness> workerLiveness;
     private final Map<Address, BackgroundLoop> loops = new HashMap<>();
     private final BackgroundLoop supervisor;
-    private volatile Duration interval = Duration.ofMillis(INTERVAL_MILLIS_MIN);
+    private volatile Duration interval = Judge.beatInterval(1);
     private boolean closed;
 
     /** @param workerLiveness takes the replies; it is present only on a worker */
@@ -46,8 +44,7 @@ public final class HeartbeatSender implements AutoCloseable {
 
     private synchronized void followGateways() {
         List<Member> members = Member.allIn(catalog.latest());
-        interval = Duration.ofMillis(
-                Math.clamp(members.size() * INTERVAL_MILLIS_PER_MEMBER, INTERVAL_MILLIS_MIN, INTERVAL_MILLIS_MAX));
+        interval = Judge.beatInterval(members.size());
         List<Address> gateways = closed
                 ? List.of()
                 : members.stream().filter(Member::gateway).map(Member::address).toList();

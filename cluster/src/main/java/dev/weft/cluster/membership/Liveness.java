@@ -1,6 +1,7 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,6 +10,9 @@ import java.util.function.Consumer;
 public interface Liveness {
     /** Whether the member is known to be down. One of which nothing is known yet counts as up. */
     boolean isDown(String id);
+
+    /** A member of which nothing is known counts as well. */
+    Verdict verdict(String id);
 
     Optional<NodeReport> lastReport(String id);
 

@@ -1,6 +1,8 @@
 package dev.weft.cluster.membership;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.health.Observations;
 import io.airlift.log.Logger;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,11 +15,18 @@ public final class LocalReports {
 
     private final String nodeId;
     private final String bootId;
+    private final Observations observations;
     private final Map<String, Supplier<?>> suppliers = new ConcurrentHashMap<>();
 
-    public LocalReports(String nodeId, String bootId) {
+    public LocalReports(String nodeId, String bootId, Clock clock) {
+        this.observations = new Observations(clock);
         this.nodeId = nodeId;
         this.bootId = bootId;
+        suppliers.put(NodeReport.EVIDENCE, observations::evidence);
+    }
+
+    Observations observations() {
+        return observations;
     }
 
     void publish(String name, Supplier<?> report) {

@@ -2,6 +2,10 @@ package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Duty;
+import dev.weft.cluster.health.Judge;
+import dev.weft.cluster.health.Observations;
+import dev.weft.cluster.health.Verdict;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,8 +13,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * This node's view of the others. Gateways judge liveness from heartbeats, and workers hear their verdicts a second or
- * so later. Liveness is a hint for placing work; no promise may rest on it.
+ * This node's view of the others. Each gateway has a {@link Judge}, and workers hear the leader's verdicts a second or
+ * so later. A verdict is a hint for placing work; no promise may rest on it.
  */
 public interface Membership {
     /** A member came up or went down. One that restarted unnoticed is reported as down and then up. */
@@ -36,6 +40,18 @@ public interface Membership {
     default List<Member> alive() {
         return members().stream().filter(member -> isAlive(member.id())).toList();
     }
+
+    /**
+     * The judge's verdict on a member, which costs a lookup in a map. A worker hears neither the particulars nor who is starting.
+     */
+    Verdict verdict(String id);
+
+    default boolean isFitFor(Duty duty, String id) {
+        return verdict(id).isFitFor(duty);
+    }
+
+    /** Takes this node's evidence to the judges. */
+    Observations observations();
 
     /**
      * Says that calls to a member go unanswered, though its heartbeats arrive. A gateway checks that in the background,

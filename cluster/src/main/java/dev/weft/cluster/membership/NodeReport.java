@@ -1,6 +1,7 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.health.Evidence;
 import java.util.Map;
 import java.util.Optional;
 
@@ -11,6 +12,12 @@ import java.util.Optional;
  * @param reports JSON by name, as given to {@link Membership#publish}
  */
 public record NodeReport(String nodeId, String bootId, Map<String, String> reports) {
+    static final String EVIDENCE = "health";
+
+    public Evidence evidence() {
+        return report(EVIDENCE, Evidence.class).orElse(Evidence.NONE);
+    }
+
     public <T> Optional<T> report(String name, Class<T> type) {
         return Optional.ofNullable(reports.get(name)).map(json -> Json.read(json, type));
     }

@@ -10,11 +10,14 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Delta;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -29,7 +32,8 @@ public final class WorkerLiveness implements Liveness {
     private final Clock clock;
     private final Executor listenerThread;
     private final Listeners<Change> listeners = new Listeners<>();
-    private volatile Heartbeat.Reply believed = new Heartbeat.Reply(Optional.empty(), Set.of(), Optional.empty());
+    private volatile Heartbeat.Reply believed = new Heartbeat.Reply(Optional.empty(), Map.of(), Optional.empty());
+    private volatile Map<String, Verdict> verdicts = Map.of();
     private Set<String> alive = Set.of();
     private long announcedRevision = -1;
     private Set<String> announcedDown = Set.of();
@@ -58,6 +62,13 @@ public final class WorkerLiveness implements Liveness {
                 || reply.leader().equals(Optional.of(gateway))) {
             source = gateway;
             loyalUntil = Deadline.after(LOYALTY, clock);
+            if (!reply.ailing().equals(believed.ailing())) {
+                Map<String, Verdict> next = new HashMap<>();
+                reply.ailing()
+                        .forEach((ailment, ids) -> ids.forEach(id ->
+                                next.put(id, next.getOrDefault(id, Verdict.WELL).with(ailment))));
+                verdicts = next;
+            }
             believed = reply;
         }
     }
@@ -85,6 +96,11 @@ public final class WorkerLiveness implements Liveness {
     @Override
     public boolean isDown(String id) {
         return believed.down().contains(id);
+    }
+
+    @Override
+    public Verdict verdict(String id) {
+        return verdicts.getOrDefault(id, Verdict.WELL);
     }
 
     @Override

@@ -6,8 +6,8 @@ import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.Probe;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -29,7 +29,7 @@ public final class Monitor implements Extension {
     private final ClusterNode cluster;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private volatile Optional<String> notServing = Optional.of("starting");
-    private volatile Supplier<List<NodeTrouble>> troubles = List::of;
+    private volatile Supplier<List<Ailment>> troubles = List::of;
 
     public Monitor(ClusterNode cluster) {
         this.cluster = cluster;
@@ -84,9 +84,9 @@ public final class Monitor implements Extension {
      */
     private Optional<String> troubleWithQueries() {
         return troubles.get().stream()
-                .filter(trouble -> trouble != NodeTrouble.DISK_FULL)
+                .filter(trouble -> trouble != Ailment.DISK_FULL)
                 .findFirst()
-                .map(NodeTrouble::description);
+                .map(Ailment::description);
     }
 
     private Probe.Answer metrics() {

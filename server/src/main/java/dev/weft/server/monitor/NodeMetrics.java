@@ -4,8 +4,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.DiskRoom;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.trino.SqlEngine;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
@@ -56,7 +56,7 @@ public record NodeMetrics(
         return metricsScrape.finish();
     }
 
-    List<NodeTrouble> troubles() {
+    List<Ailment> troubles() {
         return Stream.of(engine.trouble(), cluster.diskTrouble())
                 .flatMap(Optional::stream)
                 .toList();
@@ -80,7 +80,7 @@ public record NodeMetrics(
                 "leader_known",
                 "Whether this node knows of a leading gateway.",
                 cluster.membership().leader().isPresent());
-        for (NodeTrouble trouble : NodeTrouble.values()) {
+        for (Ailment trouble : List.of(Ailment.DISK_FULL, Ailment.DISK_FAILING, Ailment.QUERIES_STUCK)) {
             metricsScrape.flag(
                     "node_trouble",
                     "What keeps this node from its work.",

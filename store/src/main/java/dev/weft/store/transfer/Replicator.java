@@ -3,8 +3,8 @@ package dev.weft.store.transfer;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -73,13 +73,11 @@ public final class Replicator {
             this.draftCopy = draftCopy;
             this.sealed = sealed;
             this.placement = placement;
-            // Only a gateway hears of others' disks. Like suspects, they are tried all the same if no other node will
-            // do.
+            // Like suspects, sick nodes are tried all the same if no other node will do.
             cluster.membership().members().stream()
                     .map(Member::id)
-                    .filter(id -> NodeTrouble.Part.DISK
-                            .troubleOf(cluster.membership(), id)
-                            .isPresent())
+                    .filter(id -> cluster.membership().isAlive(id)
+                            && !cluster.membership().isFitFor(Duty.NEW_FILES, id))
                     .forEach(avoided::add);
             if (!draftCopy.isOnDisk()) {
                 avoided.add(cluster.self().id());

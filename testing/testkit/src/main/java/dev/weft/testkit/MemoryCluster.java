@@ -5,6 +5,8 @@ import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.Liveness;
 import dev.weft.cluster.membership.LocalReports;
@@ -17,6 +19,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +35,7 @@ public final class MemoryCluster {
     private final MemoryNetwork network = new MemoryNetwork();
     private final Map<String, Node> running = new ConcurrentHashMap<>();
     private final Listeners<Change> changes = new Listeners<>();
+    private final Map<String, Verdict> declared = new ConcurrentHashMap<>();
     private volatile Node leader;
     private int nodeCount;
     private int bootCount;
@@ -88,6 +92,11 @@ public final class MemoryCluster {
         return node;
     }
 
+    /** Sets the verdict on a node, which is otherwise only what it admits. */
+    public void declare(String id, Ailment... ailments) {
+        declared.put(id, Verdict.of(List.of(ailments)));
+    }
+
     public void lead(String id) {
         if (leader != null) {
             leader.view.setLeader(false);
@@ -108,7 +117,7 @@ public final class MemoryCluster {
             this.member = member;
             this.bootId = bootId;
             this.rpc = network.attach(member);
-            this.reports = new LocalReports(member.id(), bootId);
+            this.reports = new LocalReports(member.id(), bootId, clock);
             this.membership = new CatalogMembership(member, view, rpc, this, reports, Runnable::run);
         }
 
@@ -127,6 +136,17 @@ public final class MemoryCluster {
         @Override
         public boolean isDown(String id) {
             return !running.containsKey(id);
+        }
+
+        @Override
+        public Verdict verdict(String id) {
+            Node node = running.get(id);
+            return declared.getOrDefault(
+                    id,
+                    node == null
+                            ? Verdict.WELL
+                            : Verdict.of(
+                                    node.membership.observations().evidence().admitted()));
         }
 
         @Override

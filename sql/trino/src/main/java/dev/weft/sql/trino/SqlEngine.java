@@ -5,8 +5,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.EngineObjects;
@@ -174,7 +174,7 @@ public final class SqlEngine implements AutoCloseable {
         // figure that nothing here reads, so let it run only once something does. See journal/sql-engine.md.
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();
-        NodeTrouble.Part.QUERIES.publish(node.membership(), engine::trouble);
+        node.membership().observations().watch(engine::trouble);
         SqlReadiness.announce(node.membership());
         return engine;
     }
@@ -185,7 +185,7 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /** Why queries cannot run on this node, if they cannot. */
-    public Optional<NodeTrouble> trouble() {
+    public Optional<Ailment> trouble() {
         return part(StuckThreads.class).trouble();
     }
 

@@ -9,6 +9,9 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Observations;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeReport;
@@ -190,6 +193,16 @@ final class StoreProcess extends SimulatedProcess {
     }
 
     private final class FakeMembership implements Membership {
+        @Override
+        public Verdict verdict(String id) {
+            return isAlive(id) ? Verdict.WELL : Verdict.WELL.with(Ailment.DOWN);
+        }
+
+        @Override
+        public Observations observations() {
+            throw new UnsupportedOperationException();
+        }
+
         @Override
         public void doubt(String id) {
             throw new UnsupportedOperationException("Only a job's driver doubts a node");

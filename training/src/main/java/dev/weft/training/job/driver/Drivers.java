@@ -4,8 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.store.Store;
@@ -182,9 +183,10 @@ public final class Drivers implements AutoCloseable {
         }
         List<NodeProcessId> workers = clusterPlanner.workers();
         Set<NodeProcessId> troubled = workers.stream()
-                .filter(worker -> NodeTrouble.Part.DISK
-                        .troubleOf(cluster.membership(), worker.id())
-                        .isPresent())
+                .filter(worker -> !cluster.membership()
+                        .verdict(worker.id())
+                        .without(Ailment.STARTING)
+                        .isFitFor(Duty.TRAINING))
                 .collect(Collectors.toSet());
         DriverEvent tick = new DriverEvent.Tick(workers, clusterPlanner.coldWorkers(), troubled);
         for (Job job : active) {

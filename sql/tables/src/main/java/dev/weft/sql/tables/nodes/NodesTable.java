@@ -8,9 +8,10 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.SystemTables;
@@ -47,7 +48,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("missing_copies", BIGINT),
             new ColumnMetadata("trouble", VARCHAR),
             new ColumnMetadata("gateway_seats", BIGINT),
-            new ColumnMetadata("kept_bytes", BIGINT));
+            new ColumnMetadata("kept_bytes", BIGINT),
+            new ColumnMetadata("health", VARCHAR));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -115,6 +117,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
     }
 
     private List<Object> row(Member member, Optional<StoreStatus.Node> disk, StoreStatus status) {
+        Verdict verdict = membership.verdict(member.id());
         return Arrays.asList(
                 member.id(),
                 member.address().toString(),
@@ -132,11 +135,10 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 disk.map(StoreStatus.Node::bytes).orElse(null),
                 disk.map(StoreStatus.Node::freeBytes).orElse(null),
                 disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)),
-                NodeTrouble.of(membership, member.id())
-                        .map(NodeTrouble::description)
-                        .orElse(null),
+                verdict.without(Ailment.DOWN).without(Ailment.STARTING).reason().orElse(null),
                 member.gateway() ? membership.gatewaySeats() : null,
-                disk.map(StoreStatus.Node::keptBytes).orElse(null));
+                disk.map(StoreStatus.Node::keptBytes).orElse(null),
+                verdict.standing().name().toLowerCase(Locale.ROOT));
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */

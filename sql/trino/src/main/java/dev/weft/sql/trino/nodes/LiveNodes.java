@@ -4,9 +4,10 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NodeReport;
-import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.trino.guard.ListenerSettings;
@@ -62,9 +63,7 @@ public final class LiveNodes implements InternalNodeManager {
     /** Whether the node's tasks get no turns, and new ones go elsewhere. */
     public boolean isAvoidedAsStuck(InternalNode each) {
         return view.inactiveNodes().contains(each)
-                && NodeTrouble.Part.QUERIES
-                        .troubleOf(node.membership(), each.getNodeIdentifier())
-                        .isPresent();
+                && node.membership().verdict(each.getNodeIdentifier()).has(Ailment.QUERIES_STUCK);
     }
 
     /** Waits while a quarter or more of the nodes that are alive take no tasks yet, but for no longer than they may warm up. */
@@ -177,9 +176,8 @@ public final class LiveNodes implements InternalNodeManager {
      */
     private List<InternalNode> troubled(Set<InternalNode> active) {
         List<InternalNode> troubled = computing(active).stream()
-                .filter(each -> each instanceof Other
-                        && NodeTrouble.of(node.membership(), each.getNodeIdentifier())
-                                .isPresent())
+                .filter(each ->
+                        each instanceof Other && !node.membership().isFitFor(Duty.QUERIES, each.getNodeIdentifier()))
                 .toList();
         return 2 * troubled.size() <= computing(active).size() ? troubled : List.of();
     }

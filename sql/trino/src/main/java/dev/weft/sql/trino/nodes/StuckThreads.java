@@ -1,7 +1,7 @@
 package dev.weft.sql.trino.nodes;
 
 import com.google.inject.Inject;
-import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.health.Ailment;
 import io.airlift.units.Duration;
 import io.trino.execution.TaskManagerConfig;
 import io.trino.execution.executor.TaskExecutor;
@@ -16,9 +16,9 @@ public record StuckThreads(TaskExecutor executor, TaskManagerConfig config) {
     @Inject
     public StuckThreads {}
 
-    public Optional<NodeTrouble> trouble() {
+    public Optional<Ailment> trouble() {
         var stuck = new AtomicInteger();
         executor.getStuckSplitTaskIds(TURN_MAX, _ -> stuck.incrementAndGet() < 0);
-        return Optional.of(NodeTrouble.QUERIES_STUCK).filter(_ -> stuck.get() >= config.getMaxWorkerThreads());
+        return Optional.of(Ailment.QUERIES_STUCK).filter(_ -> stuck.get() >= config.getMaxWorkerThreads());
     }
 }

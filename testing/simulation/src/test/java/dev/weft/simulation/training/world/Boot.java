@@ -93,7 +93,7 @@ public final class Boot extends SimulatedProcess {
             workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), threads));
             liveness = workerLiveness.get();
         }
-        LocalReports reports = new LocalReports(self.id(), bootId());
+        LocalReports reports = new LocalReports(self.id(), bootId(), clock());
         membership = new CatalogMembership(self, catalog, rpc, liveness, reports, threads);
         new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness);
     }

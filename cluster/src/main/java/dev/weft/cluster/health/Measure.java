@@ -1,0 +1,44 @@
+package dev.weft.cluster.health;
+
+import java.util.Locale;
+
+/** Something that is timed in the same way on every node, so that the nodes can be compared. */
+public enum Measure {
+    /** A small read that passes the system's cache by. */
+    READ(Ailment.SLOW_READS, 20, 8, "ms"),
+    /** A small write and its sync. */
+    SYNC(Ailment.SLOW_SYNCS, 50, 8, "ms"),
+    /** A megabyte over the link, in its slower direction. */
+    TRANSFER(Ailment.SLOW_LINK, 5, 4, "ms for a megabyte"),
+    /** How much of each recent second the node's heartbeats were overdue. The judge measures this itself. */
+    SILENCE(Ailment.PAUSES, 250, 4, "ms of each second");
+
+    private final Ailment ailment;
+    private final double harmlessMillis;
+    private final double timesThePeers;
+    private final String unit;
+
+    Measure(Ailment ailment, double harmlessMillis, double timesThePeers, String unit) {
+        this.ailment = ailment;
+        this.harmlessMillis = harmlessMillis;
+        this.timesThePeers = timesThePeers;
+        this.unit = unit;
+    }
+
+    /** Whether a time is too short to matter, however fast the peers are. */
+    public boolean isHarmless(double millis) {
+        return millis <= harmlessMillis;
+    }
+
+    boolean standsOut(double millis, double peersMillis) {
+        return !isHarmless(millis) && millis > timesThePeers * peersMillis;
+    }
+
+    Ailment ailment() {
+        return ailment;
+    }
+
+    String compare(double millis, double peersMillis) {
+        return String.format(Locale.ROOT, "%.0f %s, against %.1f on other nodes", millis, unit, peersMillis);
+    }
+}

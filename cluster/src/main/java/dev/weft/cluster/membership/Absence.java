@@ -1,0 +1,33 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An operator's word that a node will be away for a while, as the catalog records it. Work keeps off the node, and its
+ * copies are not made again elsewhere.
+ *
+ * @param leavingBoot the process that is to stop, unless the node was down already. Any other is the node's return
+ */
+public record Absence(String node, Optional<String> leavingBoot, Duration length) {
+    static final String PREFIX = "away/";
+
+    public static List<Absence> allIn(Snapshot snapshot) {
+        return snapshot.scan(PREFIX, Absence.class);
+    }
+
+    /** Records the absence in place of any other of that node. Its time runs from now. */
+    public void announce(Catalog catalog) {
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).put(PREFIX + node, this).build());
+    }
+
+    public static void cancel(Catalog catalog, String node) {
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).delete(PREFIX + node).build());
+    }
+}
