@@ -1,6 +1,8 @@
 # The two losses that are left, and why we think that no fix exists
 
-Any loss can be prevented by confirming nothing. So a *fix* here is a change that prevents the loss and keeps these three things, which release 19a2af73 documents and its tests demand:
+[The second reading](#the-second-reading) accepts this argument only in part.
+
+Any loss can be prevented by confirming nothing. So a *fix* here is a change that prevents the loss and keeps these three things, which release 19a2af73 documents:
 
 - **Serving.** A cluster of three gateways serves while any one gateway and any one worker are down or cut off, also after another has been paused. With five nodes, that is the majority's side of a cut.
 - **One gateway** is a permitted cluster, whose catalog has one copy, on that gateway's disk.
@@ -8,7 +10,7 @@ Any loss can be prevented by confirming nothing. So a *fix* here is a change tha
 
 ## A gateway that is resumed from a snapshot of its memory
 
-[Witnesses](witnesses.md) fix this with three workers or more. [The rest](bugs/gateway-resumed-from-memory-forgets-commits.md) has two cases.
+[Witnesses](witnesses.md) fix this among several gateways, if three workers have been up since all gateways last were. Here are two cases of [the rest](bugs/gateway-resumed-from-memory-forgets-commits.md).
 
 **Three gateways A, B, C, and at most two workers V, W.** Take these runs, leaving out the workers that do not exist.
 
@@ -21,7 +23,7 @@ With three workers it fails, because the two sides then share a worker.
 The first reader of this argument objected that a binding seat closes the gap. It does, by giving up *serving*: A, B and V confirm nothing in the first run. The usual cluster of five nodes would then stop on both sides of every second cut
 that takes a gateway and a worker, and after every second such pair of deaths. So would any other rule, in some run in which nobody has forgotten anything. A sign from the hypervisor is outside the argument, but a machine need not give one.
 
-**One gateway.** The snapshot holds the only copy of the catalog, so resuming it takes every copy of the later changes away. A witness keeps only an entry's name, so even a binding one could report that loss sooner, and not prevent it. To prevent it, another machine must sync each entry before it is confirmed,
+**One gateway.** The snapshot holds the only copy of the catalog, so resuming it takes every copy of the later changes away. A witness keeps only an entry's name, so even a binding one could keep the gateway from answering, and not bring the changes back. To prevent it, another machine must sync each entry before it is confirmed,
 and that machine is what we call a second gateway.
 
 ## Old disks that all return at once
@@ -30,3 +32,28 @@ and that machine is what we call a second gateway.
 A disk that is merely not mounted is told from a replaced one wherever the machine keeps a record outside the folder. A new container with an empty folder keeps none, and is the same in every bit in both cases.
 
 ## The second reading
+
+Someone who had not written the above checked it by reading, and ran nothing. **It is rejected in part: two cases of the resumed gateway have a fix that keeps all three premises.**
+
+**The premises are documented, and only partly tested.** Lines are those of 19a2af73.
+
+| Premise | Documents | Tests |
+|---|---|---|
+| Serving | `cluster.md` 4 and 25, `limits.md` 26 and `guarantees.md` 62 ask the catalog only for most gateways, whatever the workers do | `GatewayFailureTest` 78, without workers. `TrainingPromisesTest` 107 loses a gateway and a worker, but of eight nodes. None was found that demands it with one or two workers. The outside checker has five nodes, but asks only for recovery once a fault has ended |
+| One gateway | `cluster.md` 3, 40 and 59 | `CatalogRecoveryTest` 427 and 541, `DamagedCatalogTest` 39 |
+| Replacing | `cluster.md` 17 and 30, `storage.md` 21 | `StoreNodeTest` 703, and the outside checker's empty disks |
+
+**What holds.**
+
+- *Three gateways and at most two workers.* The two runs cannot be told apart. The [earlier objection](witnesses.md#the-second-reader) is true, but a binding seat would stop clusters that obey the documents after two ordinary failures, to protect an act that `cluster.md` 10 forbids. I do not count that as a fix.
+- *Old disks that return at once.* The write must be taken, and then all its copies are removed. A record of mounts in the catalog would catch more new containers, so those are the same only in what the machine keeps. Nothing catches disks that were really swapped.
+- *The only gateway's later changes* go with their only copy. That follows from the premise, which is the operator's choice of one copy.
+
+**What does not.**
+
+1. *Three workers or more, of which fewer than three are up.* The bug includes this, and the proof does not. `PanelKeeper` chooses among living workers, so one death among three leaves a single seat that does not bind. To keep three seats while three workers are members would prevent the loss, and still serve without any one gateway and any one worker.
+2. *The only gateway, with three workers or more.* Until a worker stops it, a resumed gateway answers from its old catalog and confirms writes on top of it. Those are wrong answers and further losses. A binding panel would refuse both, survive any one worker, and leave the catalog its one copy. It costs a call for each read and a sync for each commit, and a cost is no proof. Here the earlier objection stands.
+
+Both fixes stop the catalog in some runs in which the release serves: with two of three seats down, and in the first case a gateway too. But a binding panel does that already, so the release's whole promise cannot be the premise. A premise that workers may die in turn might excuse the first case, though not the second. That would be a new argument, to be checked in its turn.
+
+**The other 18 open bugs** are no loss and no wrong answer, going by each one's known issue, and by the whole file for the four that come nearest. [A stop during a long check](bugs/stop-during-a-long-check-drops-iterations.md) drops only iterations that were never committed, and can be computed again. The rest refuse, stall, or take time or memory.
