@@ -10,6 +10,7 @@ import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.training.job.records.PublishingMigration;
 import dev.weft.training.job.records.UpgradedJobs;
+import dev.weft.training.version.DefinitionMigration;
 import java.time.Duration;
 import java.util.List;
 
@@ -21,7 +22,8 @@ final class Upgrade {
             ProvenanceMigration::recordNext,
             PublishingMigration::noteNextWithheld,
             PublishingMigration::forgetNextBestLosses,
-            UpgradedJobs::endNext));
+            UpgradedJobs::endNext,
+            DefinitionMigration::defineNext));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

@@ -117,4 +117,25 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     public Model withDefinition(ModelDefinition other) {
         return new Model(name, id, createdAt, other, inputs);
     }
+
+    /** This model, which keeps its name and its owner, with the definition and the encoding of another. */
+    public Model definedAs(Model other) {
+        return new Model(
+                name,
+                id,
+                createdAt,
+                other.definition.ownedBy(definition.source().user()),
+                other.inputs);
+    }
+
+    /**
+     * This model, as it trains on from a version that has the given definition. It stays as it is if that version's state suits it.
+     * Otherwise it takes that definition, and keeps only its own rules for checking, keeping and publishing versions.
+     */
+    public Model goingOnFrom(Model ofTheVersion) {
+        Model then = definedAs(ofTheVersion);
+        return then.inputs.equals(inputs) && then.definition.canBeAlteredTo(definition)
+                ? this
+                : then.withDefinition(then.definition.altered(options().housekeepingFor(then.options())));
+    }
 }

@@ -66,6 +66,14 @@ public record ModelDefinition(
                 altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform, evenTies);
     }
 
+    /** Whether the two differ only in options that leave the shape and the meaning of the state as they are. */
+    boolean canBeAlteredTo(ModelDefinition other) {
+        return options.fixedValues().equals(other.options.fixedValues())
+                && source.equals(other.source)
+                && transform.equals(other.transform)
+                && (options.network().isPresent() || program.equals(other.program));
+    }
+
     /** The same model, as if it had been created with a text of its own that means the same as its program. */
     public ModelDefinition writtenAs(String text) {
         return new ModelDefinition(

@@ -4,6 +4,7 @@ import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
+import com.google.common.collect.Maps;
 import dev.weft.language.Precision;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
@@ -57,6 +58,18 @@ public record ModelOptions(
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
+    /** The options that say how versions are checked, kept and published. */
+    private static final List<String> HOUSEKEEPING = List.of(
+            "holdout_rows",
+            "validate_every",
+            "patience",
+            "min_delta",
+            "restore_best",
+            "keep_versions",
+            "keep_jobs",
+            "publish_margin",
+            "max_skipped_share");
+
     /**
      * The options that can be altered. The others would change the shape or the meaning of the weights, or the
      * encoding.
@@ -64,19 +77,9 @@ public record ModelOptions(
     private static final List<String> ALTERABLE = concat(
             List.of("learning_rate"),
             OptimizerOptions.ALTERABLE,
-            List.of(
-                    "dropout",
-                    "holdout_rows",
-                    "validate_every",
-                    "patience",
-                    "min_delta",
-                    "restore_best",
-                    "keep_versions",
-                    "keep_jobs",
-                    "publish_margin",
-                    "max_skipped_share",
-                    "geometry",
-                    "precision"));
+            List.of("dropout"),
+            HOUSEKEEPING,
+            List.of("geometry", "precision"));
 
     private static final List<String> NAMES = concat(
                     List.of(
@@ -255,6 +258,18 @@ public record ModelOptions(
             }
         }
         return altered;
+    }
+
+    Map<String, Object> fixedValues() {
+        return Maps.filterKeys(values(), name -> !ALTERABLE.contains(name));
+    }
+
+    /** This model's rules for checking, keeping and publishing versions, as far as they apply to a model with the other options. */
+    Map<String, Object> housekeepingFor(ModelOptions other) {
+        return Maps.filterKeys(
+                values(),
+                name -> HOUSEKEEPING.contains(name)
+                        && (other.validation.isPresent() || !ValidationOptions.SETTINGS.contains(name)));
     }
 
     /** @param minimizes whether the program that replaces the network has a MINIMIZE clause */

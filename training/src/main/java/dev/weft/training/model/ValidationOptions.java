@@ -24,7 +24,7 @@ public record ValidationOptions(
         int patience,
         double minDelta,
         boolean restoreBest) {
-    private static final List<String> SETTINGS =
+    static final List<String> SETTINGS =
             List.of("holdout_rows", "validate_every", "patience", "min_delta", "restore_best", "publish_margin");
     private static final int ROWS_MAX = 500_000;
     private static final int DEFAULT_ROWS_MIN = 4096;

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.executor.NodeMemory;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
@@ -12,6 +13,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.SharedLoading;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +26,12 @@ public final class Scorers implements AutoCloseable {
     private static final int SCORERS_MAX = 8;
 
     /** What a statement scores with. It is sent to the nodes as JSON. */
-    public record Subject(Model model, Version version) {}
+    public record Subject(Model model, Version version) {
+        /** A committed version, with its own definition. */
+        public static Subject of(Snapshot snapshot, Model model, Version version) {
+            return new Subject(Versions.definedFor(snapshot, model, version), version);
+        }
+    }
 
     private final Store store;
     private final NodeMemory memory;

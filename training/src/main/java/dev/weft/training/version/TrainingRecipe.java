@@ -1,16 +1,19 @@
 package dev.weft.training.version;
 
+import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.model.Model;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Everything that one job's iterations depend on, apart from the version that they start from. The batch of an
  * iteration follows from its number, so the feed has no position to remember.
  *
  * @param after the version that the job started from, or -1
- * @param model as it was defined then
+ * @param model as it was defined then, which is the definition of all versions that the recipe made
  */
 public record TrainingRecipe(long after, Model model, FrozenQuery source) {
     public FeedSpec feedSpec(Store store) {
@@ -19,6 +22,18 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
                 model.encoding(store),
                 model.options().seed(),
                 model.options().batchSize());
+    }
+
+    /** What a record of the recipe must keep alive. */
+    public List<String> files() {
+        return Stream.concat(
+                        source.files().stream(),
+                        FileRef.names(List.of(model.inputs().encoding())).stream())
+                .toList();
+    }
+
+    public TrainingRecipe withModel(Model other) {
+        return new TrainingRecipe(after, other, source);
     }
 
     /** The same recipe, for a restored or cloned version whose content this recipe made. */

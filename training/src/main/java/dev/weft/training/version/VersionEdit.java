@@ -49,8 +49,7 @@ public final class VersionEdit {
         checkState(versions.tailMap(version.number(), true).isEmpty(), "version %s is not the next", version.number());
         if (!recipes.containsKey(recipe.after())) {
             recipes.put(recipe.after(), Versions.recipeKey(model, recipe));
-            transaction.put(
-                    Versions.recipeKey(model, recipe), recipe, recipe.source().files());
+            transaction.put(Versions.recipeKey(model, recipe), recipe, recipe.files());
         }
         return replace(version);
     }

@@ -124,6 +124,14 @@ public final class Versions {
                 .orElseThrow();
     }
 
+    /**
+     * The model as it was defined for a version that is kept. Whatever scores, exports or reads a version goes by this, since the model's
+     * own record says only how it trains next.
+     */
+    public static Model definedFor(Snapshot snapshot, Model model, Version version) {
+        return model.definedAs(recipeOf(snapshot, model, version).model());
+    }
+
     /** What made a committed iteration, for as long as that or a later version of the same job is kept. */
     public static Optional<TrainingRecipe> recipe(Snapshot snapshot, Model model, long iteration) {
         return all(snapshot, model).stream()

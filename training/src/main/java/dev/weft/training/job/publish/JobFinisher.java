@@ -238,8 +238,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                         "The published version, %d, is lost, so there is nothing to compare with"
                                 .formatted(published.number()));
             }
-            Function<Version, Float> onTonights = version ->
-                    scansAllRows() ? validator.lossOfAllHeldOutRows(recipe, version) : loss(version, tonight);
+            Function<Version, Float> onTonights =
+                    version -> scansAllRows() ? lossOfAllRows(recipe, version) : loss(version, tonight);
             float loss = onTonights.apply(result);
             float publishedLoss = onTonights.apply(published);
             float decline = published.standing().declineAfter(publishedLoss, loss);
@@ -257,7 +257,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             Function<Version, Float> onEarlier;
             if (scansAllRows()
                     && earlier.source().snapshot().equals(recipe.source().snapshot())) {
-                onEarlier = version -> validator.lossOfAllHeldOutRows(earlier, version);
+                onEarlier = version -> lossOfAllRows(earlier, version);
             } else {
                 FileRef rows = validator.heldOutRows(earlier, published.heldOut(), lease);
                 onEarlier = version -> loss(version, rows);
@@ -310,7 +310,15 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     .filter(_ -> model.options().classWeights().isEmpty())
                     .filter(known -> known.rows().equals(rows))
                     .flatMap(Version.HeldOut::loss)
-                    .orElseGet(() -> validator.loss(model, version, rows));
+                    .orElseGet(() -> validator.loss(definedFor(version), version, rows));
+        }
+
+        private float lossOfAllRows(TrainingRecipe ofTheRows, Version version) {
+            return validator.lossOfAllHeldOutRows(ofTheRows.withModel(definedFor(version)), version);
+        }
+
+        private Model definedFor(Version version) {
+            return job.hasMade(version) ? model : Versions.definedFor(snapshot, model, version);
         }
     }
 }

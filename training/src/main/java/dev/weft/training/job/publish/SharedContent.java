@@ -40,7 +40,11 @@ record SharedContent(Store store) {
         return inHalves ? next + Math.floorMod(original.number() - next, 2) : next;
     }
 
-    /** The next version of a model, with an older one's content. Only a manifest is written, since the history goes on. */
+    /**
+     * The next version of a model, with an older one's content. Only a manifest is written, since the history goes on.
+     *
+     * @param model as it was defined for the older version
+     */
     Version restored(Snapshot snapshot, Model model, Version original, long job, Lease lease) {
         requireTwoCopies(original);
         long number = numberOfRestored(snapshot, model, original);

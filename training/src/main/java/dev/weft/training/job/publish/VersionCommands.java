@@ -41,7 +41,12 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
             try (OpenLease open = store.openLease("RESTORE VERSION of model " + model.name())) {
                 Version restored = new SharedContent(store)
-                        .restored(pin.snapshot(), model, original, Version.NO_JOB, open.lease());
+                        .restored(
+                                pin.snapshot(),
+                                model.definedAs(recipe.model()),
+                                original,
+                                Version.NO_JOB,
+                                open.lease());
                 cluster.catalog().update(snapshot -> {
                     cluster.membership().probeMajority(snapshot);
                     var change = ModelChanges.restore(

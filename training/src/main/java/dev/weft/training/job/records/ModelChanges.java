@@ -56,7 +56,7 @@ public final class ModelChanges {
     }
 
     /**
-     * Commits and publishes a version that has the content of an older one. Like {@link #startFrom}, it rewrites the model's
+     * Commits and publishes a version that has the content and the definition of an older one. Like {@link #startFrom}, it rewrites the model's
      * record, so that a job which has been drafted to start from the version before conflicts with it. The caller must have
      * heard from a majority of this snapshot's members since the version's manifest was synced.
      *
@@ -72,11 +72,12 @@ public final class ModelChanges {
                     ModelException.Reason.BUSY,
                     "Model '%s' got another version meanwhile; nothing was restored".formatted(model.name()));
         }
-        new VersionEdit(transaction, model)
+        Model next = model.goingOnFrom(ofTheContent.model());
+        new VersionEdit(transaction, next)
                 .append(ofTheContent.following(latest), version)
                 .publish(version.number())
                 .apply();
-        return Models.put(transaction, model);
+        return Models.put(transaction, next);
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.weft.executor.NodeMemory;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
+import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.syntax.Securable;
@@ -23,6 +24,7 @@ import dev.weft.training.scoring.Scorers;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
+import io.airlift.http.client.Request;
 import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.util.List;
@@ -105,19 +107,20 @@ public final class ModelFiles implements Extension, WebService {
     }
 
     private Body export(Request request, Permissions permissions, boolean onnx) {
-        Model model = modelOf(request, permissions);
-        Securable object = new Securable.Model(model.name());
+        Model current = modelOf(request, permissions);
+        Securable object = new Securable.Model(current.name());
         Permissions.require(permissions.may(Privilege.SELECT, object), "select from " + object);
         Version version = Versions.toUse(
                 permissions.snapshot(),
-                model,
+                current,
                 VersionSelector.of(
                         Optional.ofNullable(request.parameters().get("version")).map(ModelFiles::versionNumber),
                         Optional.ofNullable(request.parameters().get("tag"))),
                 "--tag published (in SQL, tag => 'published')",
                 "--model-version %d");
+        Model model = Versions.definedFor(permissions.snapshot(), current, version);
         Optional<Encoding> encoding =
-                permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
+                permissions.seesSourceOf(current) ? Optional.of(model.encoding(store)) : Optional.empty();
         Permissions.require(
                 encoding.isPresent() || (!onnx && model.program().keyedTables().isEmpty()),
                 "export the inputs of " + object + " without the right to read its source");

@@ -163,6 +163,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
         var version =
                 VersionSelector.of(Arguments.value(arguments, VERSION, Long.class), Arguments.text(arguments, TAG));
-        return new Subject(model, Versions.toUse(snapshot, model, version, "tag => 'published'", "version => %d"));
+        return Subject.of(
+                snapshot, model, Versions.toUse(snapshot, model, version, "tag => 'published'", "version => %d"));
     }
 }

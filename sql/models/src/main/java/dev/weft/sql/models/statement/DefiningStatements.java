@@ -43,6 +43,8 @@ import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -181,10 +183,12 @@ final class DefiningStatements {
                     "A model cannot be replaced by its own clone; RESTORE VERSION goes back to an older version");
         }
         Model original = Models.get(before, clone.original());
+        Model base = clone.version().equals(VersionSelector.LATEST)
+                ? original
+                : original.goingOnFrom(definedFor(before, original, clone.version()));
         ModelDefinition definition =
-                original.definition().ownedBy(context.session().getUser()).altered(clone.options());
-        Model model =
-                new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, original.inputs());
+                base.definition().ownedBy(context.session().getUser()).altered(clone.options());
+        Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
         Snapshot decidedAt = versions.clone(
                 original,
@@ -359,8 +363,16 @@ final class DefiningStatements {
     }
 
     List<List<Object>> showCreate(ModelStatement.ShowCreateModel show, Context context) {
-        Model model = Models.get(context.scope().snapshot(), show.model());
+        Snapshot snapshot = context.scope().snapshot();
+        Model current = Models.get(snapshot, show.model());
+        Model model = show.version()
+                .map(version -> definedFor(snapshot, current, version))
+                .orElse(current);
         return List.of(List.of(ModelPrinter.createModel(model.name(), model.definition())));
+    }
+
+    private static Model definedFor(Snapshot snapshot, Model model, VersionSelector version) {
+        return Versions.definedFor(snapshot, model, Versions.get(snapshot, model, version));
     }
 
     List<List<Object>> showModels(Context context) {

@@ -74,7 +74,8 @@ public final class ModelParser {
             return Optional.of(new ModelStatement.ShowModels());
         }
         if (tokens.accept("SHOW", "CREATE", "MODEL")) {
-            return Optional.of(new ModelStatement.ShowCreateModel(model()));
+            return Optional.of(new ModelStatement.ShowCreateModel(
+                    model(), tokens.accept("FOR", "VERSION", "AS", "OF") ? Optional.of(version()) : Optional.empty()));
         }
         return tokens.accept("EXPLAIN") ? explain() : Optional.empty();
     }

@@ -54,7 +54,8 @@ public sealed interface ModelStatement {
 
     record ShowModels() implements ModelStatement {}
 
-    record ShowCreateModel(String model) implements ModelStatement {}
+    /** @param version empty for the definition by which the model trains next */
+    record ShowCreateModel(String model, Optional<VersionSelector> version) implements ModelStatement {}
 
     enum IfExists {
         FAIL,

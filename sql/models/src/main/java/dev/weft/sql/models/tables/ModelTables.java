@@ -102,7 +102,11 @@ public final class ModelTables implements TableProvider {
 
     @Override
     public List<String> tables(StatementScope scope, String schema) {
-        return tablesOf(Models.get(scope.snapshot(), schema));
+        Snapshot snapshot = scope.snapshot();
+        Model model = Models.get(snapshot, schema);
+        return tablesOf(Versions.latest(snapshot, model)
+                .map(latest -> Versions.definedFor(snapshot, model, latest))
+                .orElse(model));
     }
 
     /** Refuses a program whose state could not be read, because another table has its name. */
@@ -163,17 +167,14 @@ public final class ModelTables implements TableProvider {
     @Override
     public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong asOf) {
         Snapshot snapshot = scope.snapshot();
-        Model model = Models.get(snapshot, name.getSchemaName());
+        Model current = Models.get(snapshot, name.getSchemaName());
+        Optional<Version> version = UserErrors.reported(() -> asOf.isPresent()
+                ? Optional.of(Versions.get(snapshot, current, new VersionSelector.Numbered(asOf.getAsLong())))
+                : Versions.latest(snapshot, current));
+        Model model = version.map(found -> Versions.definedFor(snapshot, current, found))
+                .orElse(current);
         if (!tablesOf(model).contains(name.getTableName())) {
             return Optional.empty();
-        }
-        Optional<Version> version;
-        try {
-            version = asOf.isPresent()
-                    ? Optional.of(Versions.get(snapshot, model, new VersionSelector.Numbered(asOf.getAsLong())))
-                    : Versions.latest(snapshot, model);
-        } catch (ModelException e) {
-            throw UserErrors.forClient(e);
         }
         version.ifPresent(found -> scope.noteRead(Versions.key(model, found.number())));
         if (OF_THE_ENCODING.contains(name.getTableName())) {
