@@ -1,6 +1,7 @@
 package dev.weft.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.Distribution;
@@ -55,10 +56,9 @@ final class DrainedLeaderTest {
             cluster.node(leader).resume();
 
             try (Sql member = cluster.connect(leader)) {
-                Await.until("the model is trained", () -> {
-                    member.execute("TRAIN MODEL m TO VERSION 10 WITH (wait = false)");
-                    return member.longValue("SELECT max(version) FROM m.versions") == 10;
-                });
+                assertTimeoutPreemptively(Duration.ofMinutes(1), () -> member.execute("TRAIN MODEL m TO VERSION 10"));
+                assertThat(member.longValue("SELECT max(version) FROM m.versions"))
+                        .isEqualTo(10);
                 assertThat(member.column("SELECT machine FROM system.nodes")).doesNotContain("node-" + drained);
             }
         }

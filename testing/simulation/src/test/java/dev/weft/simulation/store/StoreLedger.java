@@ -88,6 +88,14 @@ final class StoreLedger {
                 .forEach(file -> struckDuringAMove.put(file, node.member.id()));
     }
 
+    /** A strike excuses nothing once the move has ended and every holder has the file again. */
+    void forgetRepairedStrikes() {
+        struckDuringAMove
+                .keySet()
+                .removeIf(file -> holders(file).stream().noneMatch(CopyGroup.Holder::leaving)
+                        && safeCopies(file).size() == holders(file).size());
+    }
+
     /** Notes that a recovery has named these files again. An order from before it may still be on its way. */
     void namedAgain(Set<FileRef> files) {
         files.forEach(file ->
@@ -96,6 +104,9 @@ final class StoreLedger {
 
     /** Whether a file that no holder has may rely on a kept copy, through no fault of the store's. */
     boolean mayAwaitKeptCopy(FileRef file) {
+        if (world.retention.isZero()) {
+            return false;
+        }
         List<String> holders =
                 holders(file).stream().map(CopyGroup.Holder::node).toList();
         if (!holders.isEmpty() && struckDuringAMove.get(file).containsAll(holders)) {

@@ -76,6 +76,7 @@ final class StoreSimulation {
     private void watchFiles() {
         while (true) {
             world.sleepUpTo(4);
+            ledger.forgetRepairedStrikes();
             for (FileRef file : ledger.owed()) {
                 if (ledger.safeCopies(file).isEmpty() && !awaitKeptCopy(file)) {
                     throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"
