@@ -153,6 +153,7 @@ final class NetworkNode implements ClusterNode {
                 identity.nodeId(),
                 () -> remote.latest().revision());
         parts.register(witness::close);
+        witness.answerSummonses();
         return witness;
     }
 

@@ -30,6 +30,10 @@ final class HoldUp {
                 .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
+    void bySilenceOfJurors(Collection<Address> jurors) {
+        note("the workers at %s are absent, which witness for the only gateway".formatted(names(jurors.stream())));
+    }
+
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
         note(
                 "the gateway at %s is absent, and the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back"

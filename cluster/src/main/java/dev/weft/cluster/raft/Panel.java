@@ -1,6 +1,8 @@
 package dev.weft.cluster.raft;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.membership.Member;
@@ -11,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The workers that witness the catalog's commits while a gateway is absent. The leader names them in the log.
@@ -45,10 +48,17 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
      * seat keep it.
      */
     static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
+        return choose(members, isSeated, false);
+    }
+
+    /** @param toBeFilledUp whether two workers are both chosen, since a third seat will be {@linkplain #fillUp added} */
+    static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated, boolean toBeFilledUp) {
         List<Member> gateways = members.stream().filter(Member::gateway).toList();
         List<Member> left = new ArrayList<>(members);
-        left.removeIf(member -> member.gateway() || member.state() != Member.State.ACTIVE);
-        int size = Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
+        left.removeIf(member -> !maySit(member));
+        int size = toBeFilledUp && left.size() < SEATS_TO_BIND
+                ? left.size()
+                : Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
         List<Member> chosen = new ArrayList<>();
         while (chosen.size() < size) {
             Member next = left.stream()
@@ -62,6 +72,25 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
             chosen.add(next);
         }
         return chosen;
+    }
+
+    static boolean maySit(Member member) {
+        return !member.gateway() && member.state() == Member.State.ACTIVE;
+    }
+
+    /** Only drains may end a binding panel. Deaths could otherwise let two majorities share nobody who remembers. */
+    boolean staysBindingAmong(Collection<Member> members) {
+        return binds() && members.stream().filter(Panel::maySit).count() >= SEATS_TO_BIND;
+    }
+
+    /** Adds as many of this panel's other seats as a binding one needs. */
+    Set<Seat> fillUp(Set<Seat> living) {
+        Stream<Seat> others = seats.stream()
+                .filter(seat ->
+                        living.stream().noneMatch(one -> one.id.equals(seat.id) || one.address.equals(seat.address)))
+                .sorted(comparing(Seat::id))
+                .limit(Math.max(0, SEATS_TO_BIND - living.size()));
+        return Stream.concat(living.stream(), others).collect(toUnmodifiableSet());
     }
 
     private static long sharingMachine(Member one, List<Member> others) {

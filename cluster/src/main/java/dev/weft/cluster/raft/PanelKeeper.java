@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** On the leader, keeps the {@link Panel} filled with workers that are well. */
+/** On the leader, keeps the {@link Panel}, or the only gateway's {@link Jury}, filled with workers that are well. */
 final class PanelKeeper {
     static final Duration PERIOD = Duration.ofMillis(200);
 
@@ -28,6 +30,7 @@ final class PanelKeeper {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
+    private final Catalog catalog;
     private final ReplicaSupervisor supervisor;
     private final Leadership leadership;
     private final Supplier<List<Member>> alive;
@@ -35,7 +38,8 @@ final class PanelKeeper {
     private Map<Member, Enrolment> enrolled = Map.of();
     private Deadline checkDue = Deadline.after(Duration.ZERO);
 
-    PanelKeeper(ReplicaSupervisor supervisor, Leadership leadership, Supplier<List<Member>> alive) {
+    PanelKeeper(Catalog catalog, ReplicaSupervisor supervisor, Leadership leadership, Supplier<List<Member>> alive) {
+        this.catalog = catalog;
         this.supervisor = supervisor;
         this.leadership = leadership;
         this.alive = alive;
@@ -43,14 +47,32 @@ final class PanelKeeper {
 
     void step() {
         try {
-            if (supervisor.leads() && !supervisor.replica().isOnlyVoter()) {
-                keep(supervisor.replica());
+            if (supervisor.leads()) {
+                Replica replica = supervisor.replica();
+                if (!replica.isOnlyVoter()) {
+                    keep(replica);
+                }
+                keepJury(replica);
             }
         } catch (ClusterException _) {
             // The lead has changed, or the entry is still under way. The next step sees which.
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** An update begins with a read, so each jury is heard before the next is named. */
+    private void keepJury(Replica replica) {
+        Snapshot latest = catalog.latest();
+        if (!nextJury(replica, latest).equals(Jury.in(latest))) {
+            catalog.update(snapshot -> Transaction.on(snapshot)
+                    .put(Jury.KEY, nextJury(replica, snapshot))
+                    .build());
+        }
+    }
+
+    private Jury nextJury(Replica replica, Snapshot snapshot) {
+        return replica.isOnlyVoter() ? Jury.in(snapshot).next(Member.allIn(snapshot), alive.get()) : Jury.NONE;
     }
 
     private void keep(Replica replica) throws InterruptedException {
@@ -62,11 +84,13 @@ final class PanelKeeper {
         Panel current = quorum.panels().getFirst();
         Set<String> seated = current.seats().stream().map(Seat::id).collect(toUnmodifiableSet());
         long now = System.nanoTime() / 1_000_000;
+        boolean staysBinding = current.staysBindingAmong(Member.allIn(catalog.latest()));
         List<Member> chosen = Panel.choose(
                 alive.get().stream()
                         .filter(member -> !unwell.isBanned(member.id(), now))
                         .toList(),
-                member -> seated.contains(member.id()));
+                member -> seated.contains(member.id()),
+                staysBinding);
         if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
             checkDue = Deadline.after(RETRY_PAUSE);
             enrolled = replica.witnesses().enrol(chosen);
@@ -86,7 +110,7 @@ final class PanelKeeper {
                         one.getKey().address(),
                         one.getValue().token()))
                 .collect(toUnmodifiableSet());
-        Panel wanted = Panel.of(term, seats, quorum.voters(), present);
+        Panel wanted = Panel.of(term, staysBinding ? current.fillUp(seats) : seats, quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
             // A panel counts once it is in the log, and one that can never commit would keep a restart from the
             // witnesses.

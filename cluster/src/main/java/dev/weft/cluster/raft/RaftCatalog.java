@@ -61,6 +61,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final ReplicaSupervisor supervisor;
     private final Leadership leadership;
     private final VoterChanges voterChanges;
+    private final Summons summons;
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
@@ -84,6 +85,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.supervisor = new ReplicaSupervisor(
                 directory, self, gateways, clusterId, rpc, new PanelCaller(workers, threads), publisher::offer);
         this.leadership = new Leadership(supervisor, publisher::latest);
+        this.summons = new Summons(supervisor, publisher::latest, workers, threads);
         this.voterChanges = new VoterChanges(this, supervisor, self, rpc, threads);
         new ReplicaService(rpc, supervisor).serve(clusterId);
         voterChanges.serve();
@@ -109,7 +111,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     public Snapshot snapshot(String... prefixes) {
         return CatalogRetries.repeat(deadline -> {
             barrier.pass(this::catchUpWithLeader, deadline);
-            return publisher.latest();
+            return summons.witnessed(deadline);
         });
     }
 
@@ -164,6 +166,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             underWay.run();
             throw new ClusterException("This gateway is still catching up");
         }
+        summons.witnessed(deadline);
         return outcome;
     }
 
@@ -207,7 +210,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** On the leader, keeps workers ready to witness the commits while a gateway is absent. */
     public Registration keepWitnesses(Supplier<List<Member>> alive) {
         return BackgroundLoop.start(
-                "catalog-panel", () -> PanelKeeper.PERIOD, new PanelKeeper(supervisor, leadership, alive)::step);
+                "catalog-panel", () -> PanelKeeper.PERIOD, new PanelKeeper(this, supervisor, leadership, alive)::step);
     }
 
     /** See {@link VoterChanges#claimVote}. */

@@ -58,7 +58,7 @@ final class ReadIndex {
             if (!answersCount.getAsBoolean() || !replica.leadsIn(term)) {
                 throw new ClusterException("No majority confirms that this gateway leads");
             }
-            if (index.get() <= replica.log().commitIndex()) {
+            if (index.get() <= replica.log().commitIndex() && !replica.isOnlyVoter()) {
                 replica.holdUp().end();
             }
             return new Lead(

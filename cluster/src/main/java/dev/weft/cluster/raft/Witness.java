@@ -30,6 +30,9 @@ import java.util.function.Supplier;
 public final class Witness implements AutoCloseable {
     static final Endpoint<Testimony, Shown> TESTIFY = new Endpoint<>("catalog.testify", Testimony.class, Shown.class);
 
+    /** Has the worker testify now, and save what it is shown. */
+    static final Endpoint<Void, Void> SUMMON = new Endpoint<>("catalog.summon", Void.class, Void.class);
+
     private static final Logger log = Logger.get(Witness.class);
     private static final Duration PERIOD = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -124,6 +127,15 @@ public final class Witness implements AutoCloseable {
         } finally {
             speaking.unlock();
         }
+    }
+
+    /** Lets the only gateway ask for this worker's word. */
+    public void answerSummonses() {
+        rpc.handle(SUMMON, _ -> {
+            testify();
+            save();
+            return null;
+        });
     }
 
     private Sighting load() {

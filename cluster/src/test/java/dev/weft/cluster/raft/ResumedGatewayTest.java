@@ -5,6 +5,7 @@ import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.CatalogUnavailable;
@@ -26,6 +27,7 @@ import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +71,7 @@ final class ResumedGatewayTest {
     /** The follower whose answers to {@link #leader} come from a future that it will forget. */
     private volatile Address forgetful;
 
+    private volatile List<Member> living = List.of();
     private Address leader;
     private Address second;
     private Address third;
@@ -103,6 +106,96 @@ final class ResumedGatewayTest {
         start(0);
         confirmAChangeThatOnlyTheLeaderKeeps();
         assertThat(awaitRead(second)).as("the confirmed change").isEqualTo("new");
+    }
+
+    /** A single seat would not bind, so the change would be confirmed without it, and lost. */
+    @Test
+    void threeWorkersStillBindOnceOneHasDied() {
+        start(3);
+        living = living.subList(0, 2);
+        cutOff.add(new Address("w2", 1));
+        Uninterruptibles.sleepUninterruptibly(PanelKeeper.PERIOD.multipliedBy(5));
+        assertThat(panelAt(leader).seats()).hasSize(3);
+
+        confirmAChangeThatOnlyTheLeaderKeeps();
+        cutOff.add(new Address("w0", 1));
+        assertThat(read(second)).isNotEqualTo("old");
+        cutOff.remove(leader);
+        assertThat(awaitRead(second)).isEqualTo("new");
+    }
+
+    /** Three workers may have seen a future that the gateway has forgotten, and the other two cannot rule that out. */
+    @Test
+    void theOnlyGatewayAnswersOnlyWhatMostOfFiveWorkersRemember() throws IOException {
+        Address only = startAlone();
+        cutOff.addAll(List.of(new Address("w0", 1), new Address("w1", 1)));
+        put(only, "new");
+        long revision = catalogs.get(only).latest().get("key").orElseThrow().revision();
+        for (String worker : List.of("w2", "w3", "w4")) {
+            assertThat(Files.readString(root.resolve(worker))).contains(Long.toString(revision));
+        }
+
+        cutOff.add(new Address("w2", 1));
+        assertThat(read(only)).contains("w0:1, w1:1, w2:1 are absent, which witness for the only gateway");
+        Transaction change = Transaction.on(catalogs.get(only).latest())
+                .put("other", "value")
+                .build();
+        assertThat(succeeds(() -> catalogs.get(only).commit(change))).isFalse();
+
+        cutOff.remove(new Address("w0", 1));
+        assertThat(awaitRead(only)).isEqualTo("new");
+    }
+
+    @Test
+    void aRecoveryDismissesTheOnlyGatewaysWitnesses() {
+        Address only = startAlone();
+        living.subList(2, 5).forEach(worker -> cutOff.add(worker.address()));
+        living = living.subList(0, 2);
+        assertThat(read(only)).contains("'weft recover'");
+
+        nodes.get(only).call(Peer.at(only), RaftCatalog.PREPARE_RECOVERY, true, Duration.ZERO);
+        nodes.get(only).call(Peer.at(only), RaftCatalog.RECOVER, null, Duration.ZERO);
+        assertThat(awaitRead(only)).isEqualTo("old");
+        put(only, "new");
+    }
+
+    private Address startAlone() {
+        Address only = new Address("g", 1);
+        Node node = connect(only);
+        RaftCatalog catalog =
+                new RaftCatalog(root.resolve("raft"), only, List.of(only), () -> "", node, node, Runnable::run);
+        catalogs.put(only, catalog);
+        living = workers(5);
+        put(only, "old");
+        catalog.update(snapshot ->
+                Transaction.on(snapshot).put(RaftCatalog.CLUSTER_KEY, "ours").build());
+        for (Member worker : living) {
+            Witness witness = new Witness(
+                    root.resolve(worker.id()),
+                    () -> List.of(only),
+                    connect(worker.address()),
+                    () -> "ours",
+                    worker.id(),
+                    () -> 0);
+            witness.answerSummonses();
+            parts.add(witness::close);
+        }
+        admitTheWorkers(only);
+        parts.add(catalog.keepWitnesses(() -> living));
+        parts.add(catalog::close);
+        await("the jury", () -> Jury.in(catalog.latest()).seats().size() == 5);
+        return only;
+    }
+
+    private void admitTheWorkers(Address gateway) {
+        for (Member worker : living) {
+            await(
+                    "a member",
+                    () -> succeeds(() -> catalogs.get(gateway)
+                            .update(snapshot -> Transaction.on(snapshot)
+                                    .put(Member.key(worker.id()), worker)
+                                    .build())));
+        }
     }
 
     private void confirmAChangeThatOnlyTheLeaderKeeps() {
@@ -213,12 +306,16 @@ final class ResumedGatewayTest {
         }
     }
 
-    private void start(int workerCount) {
-        List<Member> workers = IntStream.range(0, workerCount)
+    private static List<Member> workers(int count) {
+        return IntStream.range(0, count)
                 .mapToObj(number -> "w" + number)
                 .map(id -> new Member(id, new Address(id, 1), id, "", false, true, 1, 1, Member.State.ACTIVE))
                 .toList();
-        for (Member worker : workers) {
+    }
+
+    private void start(int workerCount) {
+        living = workers(workerCount);
+        for (Member worker : living) {
             new WitnessSeat(root.resolve(worker.id()), worker::id).serve(connect(worker.address()));
         }
         List<Address> gateways = IntStream.range(0, 3)
@@ -229,10 +326,11 @@ final class ResumedGatewayTest {
             Path directory = root.resolve(gateway.host()).resolve("raft");
             RaftCatalog catalog = new RaftCatalog(directory, gateway, gateways, () -> "", node, node, Runnable::run);
             catalogs.put(gateway, catalog);
-            parts.add(catalog.keepWitnesses(() -> workers));
+            parts.add(catalog.keepWitnesses(() -> living));
             parts.add(catalog::close);
         }
         gateways.forEach(gateway -> put(gateway, "old"));
+        admitTheWorkers(gateways.getFirst());
         await(
                 "the panel",
                 () -> gateways.stream()

@@ -94,15 +94,20 @@ final class ModelLeader {
         List<ModelWorker> well = self.world.workers.stream()
                 .filter(worker -> worker.runs() && worker.side == self.side)
                 .toList();
+        boolean staysBinding = panels.getFirst()
+                .staysBindingAmong(
+                        self.world.workers.stream().map(ModelWorker::member).toList());
         List<Member> chosen = Panel.choose(
                 well.stream().map(ModelWorker::member).toList(),
                 member -> panels.getFirst().seats().stream()
-                        .anyMatch(seat -> seat.id().equals(member.id())));
+                        .anyMatch(seat -> seat.id().equals(member.id())),
+                staysBinding);
         Set<Seat> seats = well.stream()
                 .filter(worker -> chosen.contains(worker.member()))
                 .map(ModelWorker::seat)
                 .collect(toSet());
-        Panel wanted = Panel.of(self.memory.term, seats, self.world.voters, present);
+        Panel wanted = Panel.of(
+                self.memory.term, staysBinding ? panels.getFirst().fillUp(seats) : seats, self.world.voters, present);
         if (!wanted.isSameAs(panels.getFirst())) {
             self.world.note(
                     self,
