@@ -86,7 +86,7 @@ final class NetworkNode implements ClusterNode {
                 catalog = remote;
                 new WitnessSeat(directory.resolve("witnessed"), () -> identity.clusterId() + "/" + identity.nodeId())
                         .serve(rpc);
-                Witness witness = startWitness(directory.resolve("seen.json"), remote);
+                Witness witness = startWitness(directory.resolve("seen.json"), self, remote);
                 joiner.join(remote, witness::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = workerLiveness.get();
@@ -144,13 +144,13 @@ final class NetworkNode implements ClusterNode {
         return replicated;
     }
 
-    private Witness startWitness(Path file, Catalog remote) {
+    private Witness startWitness(Path file, Member self, Catalog remote) {
         Witness witness = new Witness(
                 file,
                 this::gateways,
                 rpc,
                 identity::clusterId,
-                identity.nodeId(),
+                self,
                 () -> remote.latest().revision());
         parts.register(witness::close);
         witness.answerSummonses();

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,10 +154,27 @@ final class AbsentGatewayTest {
             String id = cluster.node(worker).self().id();
             cluster.stop(worker);
             cluster.put(survivor, "key", id);
+            if (workers == 3 && worker == 3) {
+                // Three seats bind until a drain leaves fewer workers.
+                cluster.catalog(survivor)
+                        .update(snapshot ->
+                                Transaction.on(snapshot).delete(Member.key(id)).build());
+            }
             awaitPanel(panel -> !panel.toString().contains(id), survivor);
         }
         cluster.put(survivor, "key", "without workers");
         assertThat(cluster.get((leader + 2) % 3, "key")).contains("without workers");
+    }
+
+    @Test
+    void aSecondDeathAmongThreeWitnessesStopsTwoGatewaysUntilOneReturns() {
+        start(3);
+        cluster.stop(2, 3);
+        cluster.put(0, "key", "new");
+        cluster.stop(4);
+        assertThatThrownBy(cluster.catalog(0)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        cluster.start(3);
+        assertThat(cluster.get(1, "key")).contains("new");
     }
 
     @Test

@@ -30,8 +30,9 @@ final class HoldUp {
                 .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
-    void bySilenceOfJurors(Collection<Address> jurors) {
-        note("the workers at %s are absent, which witness for the only gateway".formatted(names(jurors.stream())));
+    void bySilenceOfJurors(Collection<Jury.Juror> jurors) {
+        note("the workers at %s are absent, which witness for the only gateway"
+                .formatted(names(jurors.stream().map(Jury.Juror::address))));
     }
 
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {

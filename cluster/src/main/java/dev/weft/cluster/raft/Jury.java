@@ -1,28 +1,35 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
-import java.util.Collection;
+import dev.weft.cluster.rpc.Peer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The workers whom the only gateway hears before it answers, so that it cannot answer from a past to which it was resumed or
- * put back. They are five, so that any two may fail, or none. A seat belongs to an address, so a worker whose disk was
- * replaced still fills it. See journal/losses-without-a-fix.md.
+ * put back. They are five, so that any two may fail, or none. See journal/losses-without-a-fix.md.
  *
  * @param outgoing the seats before a change, which count too until they have heard of it
  */
-record Jury(Set<Address> seats, Set<Address> outgoing) {
+record Jury(Set<Juror> seats, Set<Juror> outgoing) {
     static final String KEY = "cluster/jury";
     static final Jury NONE = new Jury(Set.of(), Set.of());
 
     private static final int SEATS = 5;
+
+    record Juror(String id, Address address) implements Peer {
+        static Juror of(Member member) {
+            return new Juror(member.id(), member.address());
+        }
+    }
 
     /** A recovery gives up what the workers have seen, and so dismisses them. */
     static Jury in(Snapshot snapshot) {
@@ -32,14 +39,23 @@ record Jury(Set<Address> seats, Set<Address> outgoing) {
                 .orElse(NONE);
     }
 
-    Set<Address> all() {
+    Set<Juror> all() {
         return Stream.concat(seats.stream(), outgoing.stream()).collect(toUnmodifiableSet());
     }
 
-    boolean isSatisfiedBy(Collection<Address> heard) {
+    /**
+     * Whether most jurors vouch, or all have answered. In the second case whatever anyone remembers has been heard, so disks that
+     * are empty or full do not stop the catalog for good.
+     *
+     * @param answers for each juror at whose place a node has answered, whether it is that juror, and has saved what it was shown
+     */
+    boolean isSatisfiedBy(Map<Juror, Boolean> answers) {
         return Stream.of(seats, outgoing)
-                .allMatch(some ->
-                        some.isEmpty() || some.stream().filter(heard::contains).count() > some.size() / 2);
+                .allMatch(some -> answers.keySet().containsAll(some)
+                        || some.stream()
+                                        .filter(one -> answers.getOrDefault(one, false))
+                                        .count()
+                                > some.size() / 2);
     }
 
     /** The jury that follows this one, once this one has been heard. Dead members sit only where living ones are too few. */
@@ -47,16 +63,21 @@ record Jury(Set<Address> seats, Set<Address> outgoing) {
         if (!outgoing.isEmpty()) {
             return new Jury(seats, Set.of());
         }
-        Set<Address> wanted = Stream.of(Panel.choose(alive, one -> seats.contains(one.address())), alive, members)
+        Set<Juror> wanted = Stream.of(Panel.choose(alive, one -> seats.contains(Juror.of(one))), alive, members)
                 .flatMap(List::stream)
                 .filter(Panel::maySit)
-                .map(Member::address)
+                .map(Juror::of)
                 .distinct()
                 .limit(SEATS)
                 .collect(toUnmodifiableSet());
         Jury changed = new Jury(wanted.size() == SEATS ? wanted : Set.of(), seats);
-        boolean canBeHeard =
-                changed.isSatisfiedBy(alive.stream().map(Member::address).toList());
-        return canBeHeard && !changed.seats.equals(seats) ? changed : this;
+        Map<Juror, Boolean> expected = changed.all().stream()
+                .filter(juror -> alive.stream()
+                        .anyMatch(one ->
+                                one.id().equals(juror.id) || one.address().equals(juror.address)))
+                .collect(toMap(
+                        juror -> juror,
+                        juror -> alive.stream().anyMatch(one -> one.id().equals(juror.id))));
+        return !changed.seats.equals(seats) && changed.isSatisfiedBy(expected) ? changed : this;
     }
 }

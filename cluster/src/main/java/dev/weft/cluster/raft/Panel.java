@@ -86,9 +86,9 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
     /** Adds as many of this panel's other seats as a binding one needs. */
     Set<Seat> fillUp(Set<Seat> living) {
         Stream<Seat> others = seats.stream()
-                .filter(seat ->
-                        living.stream().noneMatch(one -> one.id.equals(seat.id) || one.address.equals(seat.address)))
-                .sorted(comparing(Seat::id))
+                .filter(seat -> living.stream().noneMatch(one -> one.id.equals(seat.id)))
+                .sorted(comparing((Seat seat) -> living.stream().anyMatch(one -> one.address.equals(seat.address)))
+                        .thenComparing(Seat::id))
                 .limit(Math.max(0, SEATS_TO_BIND - living.size()));
         return Stream.concat(living.stream(), others).collect(toUnmodifiableSet());
     }

@@ -200,6 +200,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
     public void hearWitnesses(Rpc workers) {
         workers.handle(Witness.TESTIFY, testimony -> {
+            summons.noticed(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)
                     ? leadership.hear(testimony)

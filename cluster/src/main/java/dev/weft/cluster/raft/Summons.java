@@ -1,15 +1,17 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -21,6 +23,9 @@ final class Summons {
     private final Executor threads;
     private final SharedBarrier barrier = new SharedBarrier();
     private final CallLimit limit = new CallLimit();
+
+    /** Where each worker has last spoken from. One that has moved needs a commit before the catalog says so. */
+    private final Map<String, Address> whereabouts = new ConcurrentHashMap<>();
 
     Summons(ReplicaSupervisor supervisor, Supplier<Snapshot> latest, Rpc workers, Executor threads) {
         this.supervisor = supervisor;
@@ -42,25 +47,33 @@ final class Summons {
         return snapshot;
     }
 
-    private List<Address> hear(Deadline deadline) {
+    void noticed(String worker, Address address) {
+        whereabouts.put(worker, address);
+    }
+
+    private Map<Juror, Boolean> hear(Deadline deadline) {
         Replica replica = supervisor.replica();
         Jury jury = Jury.in(latest.get());
-        List<Address> heard = FanOut.gather(
-                jury.all(), this::summon, jury::isSatisfiedBy, deadline.remainingUpTo(Leadership.TIMEOUT), threads);
-        if (!jury.isSatisfiedBy(heard)) {
+        Map<Juror, Boolean> answers = ImmutableMap.copyOf(FanOut.gather(
+                jury.all(),
+                this::summon,
+                some -> jury.isSatisfiedBy(ImmutableMap.copyOf(some)),
+                deadline.remainingUpTo(Leadership.TIMEOUT),
+                threads));
+        if (!jury.isSatisfiedBy(answers)) {
             if (!Thread.currentThread().isInterrupted()) {
-                replica.holdUp().bySilenceOfJurors(Sets.difference(jury.all(), Set.copyOf(heard)));
+                replica.holdUp().bySilenceOfJurors(Sets.difference(jury.all(), answers.keySet()));
             }
             throw replica.failure("The witnesses have not answered");
         }
         replica.holdUp().end();
-        return heard;
+        return answers;
     }
 
-    private Address summon(Address juror) {
-        return limit.call(juror, () -> {
-            workers.call(Peer.at(juror), Witness.SUMMON, null, Leadership.TIMEOUT);
-            return juror;
-        });
+    private Map.Entry<Juror, Boolean> summon(Juror juror) {
+        Address address = whereabouts.getOrDefault(juror.id(), juror.address());
+        String voucher =
+                limit.call(address, () -> workers.call(Peer.at(address), Witness.SUMMON, null, Leadership.TIMEOUT));
+        return Map.entry(juror, voucher.equals(juror.id()));
     }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -30,8 +31,8 @@ import java.util.function.Supplier;
 public final class Witness implements AutoCloseable {
     static final Endpoint<Testimony, Shown> TESTIFY = new Endpoint<>("catalog.testify", Testimony.class, Shown.class);
 
-    /** Has the worker testify now, and save what it is shown. */
-    static final Endpoint<Void, Void> SUMMON = new Endpoint<>("catalog.summon", Void.class, Void.class);
+    /** Has the worker testify now. It answers with its id if it has saved what it was shown, and otherwise with an empty text. */
+    static final Endpoint<Void, String> SUMMON = new Endpoint<>("catalog.summon", Void.class, String.class);
 
     private static final Logger log = Logger.get(Witness.class);
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -39,10 +40,12 @@ public final class Witness implements AutoCloseable {
     private static final int FORMAT = 1;
 
     /** @param entry the last that the leader had applied, which shows up one that is resumed and goes on under the same mark */
-    record Shown(Sighting sighting, EntryId entry) {}
+    record Shown(Sighting sighting, EntryId entry) {
+        static final Shown NOTHING = new Shown(Sighting.NONE, EntryId.NONE);
+    }
 
     /** @param followedRevision the revision of the worker's own copy of the catalog, which may be newer than the sighting */
-    record Testimony(String clusterId, String node, Shown seen, long followedRevision) {
+    record Testimony(String clusterId, String node, Address address, Shown seen, long followedRevision) {
         boolean contradicts(Snapshot snapshot, History history) {
             return followedRevision > snapshot.revision()
                     || Timeline.lacks(snapshot, seen.sighting)
@@ -55,9 +58,11 @@ public final class Witness implements AutoCloseable {
     }
 
     /** The checksum keeps a flipped bit, or a file from the node's time in another cluster, from stopping this one. */
-    private record Stored(int format, String mark, long revision, int checksum) {
-        static Stored of(String clusterId, String mark, long revision) {
-            return new Stored(FORMAT, mark, revision, Objects.hash(clusterId, mark, revision));
+    private record Stored(int format, String mark, long revision, Optional<EntryId> entry, int checksum) {
+        static Stored of(String clusterId, String mark, long revision, Optional<EntryId> entry) {
+            int ofEntry = entry.map(id -> Objects.hash(id.term(), id.index(), id.nonce()))
+                    .orElse(0);
+            return new Stored(FORMAT, mark, revision, entry, Objects.hash(clusterId, mark, revision) + ofEntry);
         }
     }
 
@@ -71,7 +76,7 @@ public final class Witness implements AutoCloseable {
     private final BackgroundLoop saver;
     private volatile Shown seen;
     private int gatewayIndex;
-    private Sighting saved;
+    private Shown saved;
     private boolean closed;
 
     public Witness(
@@ -79,16 +84,17 @@ public final class Witness implements AutoCloseable {
             Supplier<List<Address>> gateways,
             Rpc rpc,
             Supplier<String> clusterId,
-            String node,
+            Peer node,
             LongSupplier followedRevision) {
         this.file = file;
         this.gateways = gateways;
         this.rpc = rpc;
         this.clusterId = clusterId;
-        this.gatewayIndex = node.hashCode();
+        this.gatewayIndex = node.id().hashCode();
         this.saved = load();
-        this.seen = new Shown(saved, EntryId.NONE);
-        this.testimony = () -> new Testimony(clusterId.get(), node, seen, followedRevision.getAsLong());
+        this.seen = saved;
+        this.testimony =
+                () -> new Testimony(clusterId.get(), node.id(), node.address(), seen, followedRevision.getAsLong());
         this.speaker = BackgroundLoop.start("catalog-witness", () -> PERIOD, () -> {
             try {
                 testify();
@@ -133,33 +139,36 @@ public final class Witness implements AutoCloseable {
     public void answerSummonses() {
         rpc.handle(SUMMON, _ -> {
             testify();
-            save();
-            return null;
+            return !clusterId.get().isEmpty() && save() ? testimony.get().node() : "";
         });
     }
 
-    private Sighting load() {
+    private Shown load() {
         try {
             Stored stored = Json.read(Files.readAllBytes(file), Stored.class);
-            return stored != null && stored.equals(Stored.of(clusterId.get(), stored.mark, stored.revision))
-                    ? new Sighting(stored.mark, stored.revision)
-                    : Sighting.NONE;
+            return stored != null
+                            && stored.equals(Stored.of(clusterId.get(), stored.mark, stored.revision, stored.entry))
+                    ? new Shown(new Sighting(stored.mark, stored.revision), stored.entry.orElse(EntryId.NONE))
+                    : Shown.NOTHING;
         } catch (IOException | IllegalArgumentException _) {
             // A worker that cannot remember is no witness.
-            return Sighting.NONE;
+            return Shown.NOTHING;
         }
     }
 
-    private synchronized void save() {
-        Sighting now = seen.sighting;
+    private synchronized boolean save() {
+        Shown now = seen;
         if (!closed && !now.equals(saved)) {
             try {
-                DurableFiles.replace(file, Json.toBytes(Stored.of(clusterId.get(), now.mark(), now.revision())));
+                Stored stored = Stored.of(
+                        clusterId.get(), now.sighting.mark(), now.sighting.revision(), Optional.of(now.entry));
+                DurableFiles.replace(file, Json.toBytes(stored));
                 saved = now;
             } catch (IOException e) {
                 log.debug("Cannot write %s: %s", file, e.getMessage());
             }
         }
+        return now.equals(saved);
     }
 
     @Override

@@ -175,7 +175,7 @@ final class ResumedGatewayTest {
                     () -> List.of(only),
                     connect(worker.address()),
                     () -> "ours",
-                    worker.id(),
+                    worker,
                     () -> 0);
             witness.answerSummonses();
             parts.add(witness::close);
@@ -253,8 +253,11 @@ final class ResumedGatewayTest {
         put(only, "old");
         catalog.update(snapshot ->
                 Transaction.on(snapshot).put(RaftCatalog.CLUSTER_KEY, "ours").build());
-        UnaryOperator<Shown> testify =
-                seen -> node.call(Peer.at(only), Witness.TESTIFY, new Testimony("ours", "w", seen, 0), Duration.ZERO);
+        UnaryOperator<Shown> testify = seen -> node.call(
+                Peer.at(only),
+                Witness.TESTIFY,
+                new Testimony("ours", "w", new Address("w", 1), seen, 0),
+                Duration.ZERO);
         Shown shown = testify.apply(new Shown(Timeline.Sighting.NONE, EntryId.NONE));
         put(only, "new");
         assertThat(testify.apply(shown).sighting().revision())
