@@ -57,3 +57,19 @@ Someone who had not written the above checked it by reading, and ran nothing. **
 Both fixes stop the catalog in some runs in which the release serves: with two of three seats down, and in the first case a gateway too. But a binding panel does that already, so the release's whole promise cannot be the premise. A premise that workers may die in turn might excuse the first case, though not the second. That would be a new argument, to be checked in its turn.
 
 **The other 18 open bugs** are no loss and no wrong answer, going by each one's known issue, and by the whole file for the four that come nearest. [A stop during a long check](bugs/stop-during-a-long-check-drops-iterations.md) drops only iterations that were never committed, and can be computed again. The rest refuse, stall, or take time or memory.
+
+## What we built after it
+
+We took the finding, and built both fixes.
+
+**Three seats bind for as long as three workers are members.** A dead worker keeps its seat unless a living one can take it. The price is a stop when a gateway and two of three workers are down, which is half of the cluster.
+One case of `AbsentGatewayTest` had demanded the old shrinking. It now removes the first dead worker, and a new case demands the stop and its end.
+
+**The only gateway has a jury of five workers.** Each read and commit waits until three have testified, as they already did twice a second, and have saved what they were shown. So the judging and the recovery are the old ones.
+We did not reuse the panel, since Ratis commits alone without any follower's reply to hold back, and a panel whose disks are replaced together would stop for good. Empty and full disks do not vouch, but once all five places have answered, nobody is left to object.
+The jury cannot bring the changes back. It keeps the gateway from answering without them.
+
+**With one gateway and at most four workers there is no fix,** by the first argument above. The release serves with any two nodes lost at once, given most gateways, and a reproduction of an older bug demands that with four workers. Two such sides share only the gateway.
+
+A third reader, who had written none of this, accepted that argument and the first fix. They found four faults in our first jury, by reading: an empty disk voted, a restarted juror forgot the entry that it had seen, a failed save counted, and jurors that all moved
+to new addresses could never rejoin. All four are mended. The jury is not in the simulation.

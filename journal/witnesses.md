@@ -43,11 +43,11 @@ only a bare majority is left, it commits a *core*: only these gateways may go on
 for the other's restart. That takes a fraction of a second after a gateway's death, and about a second after a pause.
 
 **With three or more, a gateway and most of the panel lost at once stop the catalog,** until one returns or `weft recover` dismisses
-the panel. The others cannot tell that from a resumed gateway. This is new, and is the price. One after another they may all go: the
-panel is refilled, and shrinks to one seat and to none. Seats are spread so that no rack with a minority of the gateways has most of
+the panel. The others cannot tell that from a resumed gateway. This is new, and is the price. At first they could all go one after another,
+since the panel shrank to one seat and to none. [That let the loss back in](losses-without-a-fix.md), so now only drains take it below three. Seats are spread so that no rack with a minority of the gateways has most of
 them, if there are other racks. A cut that takes one gateway and two of a panel of three stalls both sides until it ends.
 
-**The only gateway has no panel.** That is a choice too, where it has workers. A binding panel would put a second sync and a call into every commit and
+**The only gateway has no panel.** That was a choice too, which [a jury has since replaced](losses-without-a-fix.md#what-we-built-after-it) where it has five workers. A binding panel would put a second sync and a call into every commit and
 read, and make it need workers. Its workers now also remember the entry that they were last shown, so a resumed one is stopped
 afterwards even if it has counted past them. For that, and for old disks under most gateways, `Timeline` and `Witness` stay.
 

@@ -55,10 +55,10 @@ These ran on 67a988ca, all at once, at a load of up to 160. So few faults fitted
 | Check | Outcome |
 |---|---|
 | The 19 cases | 18 hold, and case 09 stops as said above |
-| The 161 older reproductions but H4 | 106 hold, B14 and F3 stop as said above, and **53 had not been run** to their end: C7, C8, C9, C10, C11, C12, C13, C14, C15, C16, C17, C18, D1, D2, D3, D4, D5, D6, D7, D8, D9, D10, D11, D12, D13, D14, D15, D16, D17, E16, E18, E20, E21, E22, E23, E24, E25, E26, E27, E28, E29, E30, E31, I3, I4, I5, J1, J2, J3, J4, J5, J6, K1 |
+| The 161 older reproductions but H4 | 159 hold, and B14 and F3 stop as said above |
 | The outside checker, seed 81457 | 7 faults and 8,626 statements. All 28 rules held |
 | `weft faults`, seed 81458 | 3 wiped disks, 2 drains and a recovery, and 5,122 statements. All 22 were kept. It drew no kill of a gateway and no old disk |
 | A newcomer, with the README and the tutorial | Added a node, undid a bad night and restored a table, each one link from the manual's index. Six pages were mended where they stumbled |
 
-The reader of the changed tests left three objections that are not yet met. The store's simulation still has its excuse for kept copies when it runs without retention, and never withdraws that excuse once a file is repaired.
+The reader of the changed tests left three objections. Two are met: the store's simulation now has its excuse for kept copies only with retention, and withdraws it once a file is repaired. This one is not:
 `UpgradeTest` adds `mask_rate = 0` to what `SHOW CREATE MODEL` prints, and no longer compares the bits of `classifier`, whose NULLs get flags when it is fitted again.

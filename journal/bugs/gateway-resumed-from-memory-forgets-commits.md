@@ -1,4 +1,4 @@
-# With one gateway, or while fewer than three workers are up, a gateway that is resumed from a snapshot of its memory can undo a confirmed change
+# In a cluster with few workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change
 
 - **Area:** catalog
 - **Class:** LOSS
@@ -6,7 +6,7 @@
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
-- **Known issue:** With one gateway, or if fewer than three workers have been up since all gateways last were, a gateway that is resumed from a snapshot of its running machine can lose changes, if all others that hold them are lost or cut off too. Boot a restored machine afresh.
+- **Known issue:** With fewer than three workers, or fewer than five beside a single gateway, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed, if all others that saw them are lost or cut off too. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
@@ -15,7 +15,7 @@
 **Fix.** [Witnesses mend it](gateway-resumed-from-memory-undid-commits.md) where there are three workers. None is possible among the gateways, given that any two sound ones must serve, also after a pause. In a second run B was merely paused from the snapshot on, and A died with nothing confirmed. B and C are the same in every bit in both runs, and in the second they must serve, since they are a sound majority.
 A jump of the clock does not tell the runs apart, as a pause makes one too. Only a sign from the hypervisor could, and not every one gives it.
 
-With one or two workers, a witness that answers prevents the loss. To wait for a silent one would close the gap, but a gateway and that worker failing together would then stop the catalog. [We chose not to](../witnesses.md#what-we-chose-not-to-have).
-The only gateway has no witnesses, also by choice. It is stopped afterwards, by a worker that has seen what it forgot.
+With one or two workers, a witness that answers prevents the loss. The only gateway has the only copy, so its later changes go with it, but five workers keep it from answering without them.
+[With fewer, no fix keeps the cluster serving after two ordinary failures](../losses-without-a-fix.md).
 
 **Cost.** None.
