@@ -1,22 +1,19 @@
 package dev.weft.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.cluster.base.DiskRoom;
 import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Measure;
+import dev.weft.cluster.health.Observations;
 import io.airlift.log.Logger;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Finds out whether the node's disk can be written, by writing to it, so that work can go elsewhere before it fails. */
+/** Finds out whether the node's disk works, and how fast, by writing and reading it. A node that gets no work is probed like any other. */
 public final class DiskMonitor implements AutoCloseable {
     /** A full disk needs this much more to count as well again, so that one at the limit does not change at every look. */
     private static final long MARGIN_BYTES = 32 << 20;
@@ -30,13 +27,24 @@ public final class DiskMonitor implements AutoCloseable {
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
     private final Path directory;
+    private final ProbeFile file;
+    private final DiskBacklog backlog = new DiskBacklog();
+    private final DiskTimer syncs = new DiskTimer(backlog);
+    private final DiskTimer reads = new DiskTimer(backlog);
     private final BackgroundLoop loop;
     private volatile Optional<Ailment> found = Optional.empty();
     private volatile Optional<Deadline> answerDue = Optional.empty();
 
     DiskMonitor(Path directory) {
         this.directory = directory;
+        this.file = new ProbeFile(directory.resolve("disk-probe"));
         loop = BackgroundLoop.start("disk-monitor", () -> PERIOD, this::look);
+    }
+
+    void reportTo(Observations observations) {
+        observations.watch(this::trouble);
+        observations.measure(Measure.SYNC, syncs::reading);
+        observations.measure(Measure.READ, reads::reading);
     }
 
     Optional<Ailment> trouble() {
@@ -63,10 +71,8 @@ public final class DiskMonitor implements AutoCloseable {
             if (DiskRoom.under(directory).make(DiskReserve.BYTES + MARGIN_BYTES) < needed) {
                 return Optional.of(Ailment.DISK_FULL);
             }
-            try (FileChannel file = FileChannel.open(directory.resolve("disk-probe"), CREATE, WRITE)) {
-                file.write(ByteBuffer.allocate(1));
-                file.force(false);
-            }
+            syncs.time(file::sync);
+            reads.time(file::read);
             return Optional.empty();
         } catch (IOException e) {
             LOG.debug(e, "The disk failed its probe");

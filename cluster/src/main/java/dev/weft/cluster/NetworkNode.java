@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.membership.AbsenceKeeper;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.HeartbeatMonitor;
 import dev.weft.cluster.membership.HeartbeatSender;
@@ -41,6 +42,7 @@ import java.util.function.UnaryOperator;
 final class NetworkNode implements ClusterNode {
     private static final Logger log = Logger.get(NetworkNode.class);
     private static final Duration REMOVAL_PERIOD = Duration.ofSeconds(1);
+    private static final Duration ABSENCES_PERIOD = Duration.ofMillis(500);
     private static final Duration VOTES_PERIOD = Duration.ofSeconds(2);
 
     private final NodeSettings settings;
@@ -94,12 +96,15 @@ final class NetworkNode implements ClusterNode {
             parts.register(joiner.rejoinAfterRecoveries(catalog)::close);
             LocalReports reports = new LocalReports(self.id(), bootId, clock());
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
-            membership.observations().watch(disk::trouble);
+            disk.reportTo(membership.observations());
+            parts.register(new LinkMonitor(membership, rpc)::close);
             if (catalog instanceof RaftCatalog replicated) {
                 parts.register(new LeaderHandover(replicated, membership)::close);
                 parts.register(
                         BackgroundLoop.start("removal", () -> REMOVAL_PERIOD, membership::askAboutRemoval)::close);
                 parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
+                var absences = new AbsenceKeeper(replicated, membership, clock());
+                parts.register(BackgroundLoop.start("absences", () -> ABSENCES_PERIOD, absences::step)::close);
                 parts.register(replicated.keepWitnesses(membership::alive)::close);
             }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);

@@ -1,6 +1,7 @@
 package dev.weft.server;
 
 import dev.weft.cluster.base.SettingsException;
+import dev.weft.server.admin.AwayCommand;
 import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             ExportCommand.class,
             ImportCommand.class,
             StatusCommand.class,
+            AwayCommand.class,
             DrainCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

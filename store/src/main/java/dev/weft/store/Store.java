@@ -102,6 +102,9 @@ public interface Store extends AutoCloseable {
      * The live nodes that should have a copy, in no useful order. This is cheap, and only a hint, because it asks none
      * of them.
      */
+    List<Member> liveHolders(FileRef file);
+
+    /** Where work on a file is best done: those of its {@link #liveHolders} that are well, or all if none is. */
     List<Member> holders(FileRef file);
 
     /** The live nodes that say, when asked now, that they have a copy of each file. */

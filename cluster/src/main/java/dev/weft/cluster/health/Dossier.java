@@ -4,6 +4,7 @@ import dev.weft.cluster.health.Evidence.Reading;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** All that the {@link Judge} knows of one node. */
 final class Dossier {
@@ -73,8 +74,11 @@ final class Dossier {
         return charges.computeIfAbsent(ailment, _ -> new Charge());
     }
 
+    /** Accusations do not count, since they only tell jobs which nodes to take last. */
     boolean isBlamed() {
-        return alive && charges.values().stream().anyMatch(Charge::isConvicted);
+        return alive
+                && Stream.of(Measure.values())
+                        .anyMatch(measure -> charge(measure.ailment()).isConvicted());
     }
 
     Verdict verdict() {

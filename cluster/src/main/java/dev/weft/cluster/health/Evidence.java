@@ -2,6 +2,7 @@ package dev.weft.cluster.health;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What one node tells the {@link Judge} with each heartbeat.
@@ -14,4 +15,8 @@ public record Evidence(List<Ailment> admitted, Map<Measure, Reading> readings, M
 
     /** @param busy whether the node's own work explains a time of this length, which then is not held against it */
     public record Reading(double millis, boolean busy) {}
+
+    public Evidence admitting(Ailment ailment) {
+        return new Evidence(Stream.concat(admitted.stream(), Stream.of(ailment)).toList(), readings, accusations);
+    }
 }

@@ -155,7 +155,7 @@ public final class Judge {
         Dossier member = members.get(id);
         if (member != null && member.isAlive()) {
             Charge charge = member.charge(Ailment.FAILED_A_JOB);
-            if (!charge.isConvicted() && mayBlame(member)) {
+            if (!charge.isConvicted()) {
                 charge.worsen(0, deed);
                 charge.convict();
             }

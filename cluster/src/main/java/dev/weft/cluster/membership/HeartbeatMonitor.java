@@ -22,6 +22,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Unreachable;
 import io.airlift.log.Logger;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -126,10 +127,14 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     }
 
     private boolean missesAProbe(Member member) {
+        Optional<NodeReport> before = lastReport(member.id());
         try {
             rpc.call(member, CatalogMembership.PROBE, null, CHECK_TIMEOUT);
             return false;
-        } catch (Unreachable _) {
+        } catch (Unreachable e) {
+            if (e.getCause() instanceof ConnectException) {
+                goneUnlessHeardSince(member.id(), before);
+            }
             return true;
         }
     }

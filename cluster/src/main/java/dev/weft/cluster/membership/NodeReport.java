@@ -1,6 +1,7 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Evidence;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +16,8 @@ public record NodeReport(String nodeId, String bootId, Map<String, String> repor
     static final String EVIDENCE = "health";
 
     public Evidence evidence() {
-        return report(EVIDENCE, Evidence.class).orElse(Evidence.NONE);
+        Evidence evidence = report(EVIDENCE, Evidence.class).orElse(Evidence.NONE);
+        return SqlReadiness.isExpectedIn(this) ? evidence.admitting(Ailment.STARTING) : evidence;
     }
 
     public <T> Optional<T> report(String name, Class<T> type) {

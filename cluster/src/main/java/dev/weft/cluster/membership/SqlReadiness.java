@@ -6,13 +6,22 @@ public final class SqlReadiness {
 
     private SqlReadiness() {}
 
+    /** Tells the gateways that this node is starting an engine. */
+    public static void expect(Membership membership) {
+        membership.publish(REPORT, () -> false);
+    }
+
     /** Tells the gateways that this node's engine is up. */
     public static void announce(Membership membership) {
         membership.publish(REPORT, () -> true);
     }
 
     public static boolean isAnnouncedIn(NodeReport report) {
-        return report.reports().containsKey(REPORT);
+        return "true".equals(report.reports().get(REPORT));
+    }
+
+    static boolean isExpectedIn(NodeReport report) {
+        return "false".equals(report.reports().get(REPORT));
     }
 
     /** Only gateways can tell. */

@@ -123,6 +123,9 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static List<Object> describe(ResultSet node) throws SQLException {
         String state = node.getBoolean("serving") ? "up" : node.getBoolean("alive") ? "starting" : "DOWN";
+        if (List.of("sick", "away").contains(node.getString("health"))) {
+            state += ", " + node.getString("health");
+        }
         return List.of(
                 node.getString("address"),
                 node.getString("machine"),

@@ -59,7 +59,7 @@ public final class Monitor implements Extension {
      * next gateway may then be restarted.
      */
     private Probe.Answer readiness() {
-        Optional<String> obstacle = notServing.or(this::troubleWithQueries);
+        Optional<String> obstacle = notServing.or(this::troubleWithQueries).or(this::absence);
         if (obstacle.isPresent()) {
             return text(false, obstacle.get());
         }
@@ -86,6 +86,12 @@ public final class Monitor implements Extension {
         return troubles.get().stream()
                 .filter(trouble -> trouble != Ailment.DISK_FULL)
                 .findFirst()
+                .map(Ailment::description);
+    }
+
+    private Optional<String> absence() {
+        return Optional.of(Ailment.AWAY)
+                .filter(cluster.membership().verdict(cluster.self().id())::has)
                 .map(Ailment::description);
     }
 

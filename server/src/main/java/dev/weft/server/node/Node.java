@@ -2,6 +2,8 @@ package dev.weft.server.node;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.NodeSettings;
+import dev.weft.cluster.membership.Departure;
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.executor.NodeMemory;
 import dev.weft.server.cli.ByteSize;
@@ -40,6 +42,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Everything that runs in one process, started from the bottom up and closed from the top down. */
@@ -56,6 +59,7 @@ final class Node implements AutoCloseable {
         FolderSync.run(settings.directory());
         StoreFolder files = own(StoreFolder.open(settings.directory(), retention));
         cluster = own(ClusterNode.start(settings, UnaryOperator.identity(), files::serve));
+        SqlReadiness.expect(cluster.membership());
         MountGuard.of(settings.directory()).note();
         if (cluster.self().gateway()) {
             Upgrade.complete(cluster.catalog());
@@ -68,7 +72,11 @@ final class Node implements AutoCloseable {
         List<Extension> extensions = new ArrayList<>();
         extensions.add(new AccessExtension(cluster.catalog(), access));
         extensions.add(new NodesExtension(
-                cluster.membership(), store, access, id -> SqlEngine.isServing(cluster.membership(), id)));
+                cluster.catalog(),
+                cluster.membership(),
+                store,
+                access,
+                id -> SqlEngine.isServing(cluster.membership(), id)));
         extensions.add(audit);
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());
@@ -99,6 +107,7 @@ final class Node implements AutoCloseable {
                 access,
                 EngineSettings.of(settings.directory(), listenerSettings, training::isComputing),
                 extensions));
+        own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, engine)));
         own(new ThirdCopyService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
@@ -122,6 +131,13 @@ final class Node implements AutoCloseable {
                 "Serving at %s after %d ms",
                 node.address(), ManagementFactory.getRuntimeMXBean().getUptime());
         return node;
+    }
+
+    private static Optional<String> unfinishedWork(TrainingService training, SqlEngine engine) {
+        if (training.isComputing()) {
+            return Optional.of("a job to leave it");
+        }
+        return engine.worksForAnotherGateway() ? Optional.of("the statements that use it to end") : Optional.empty();
     }
 
     Address address() {

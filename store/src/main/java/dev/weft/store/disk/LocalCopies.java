@@ -97,6 +97,11 @@ public final class LocalCopies {
         return present.contains(file);
     }
 
+    /** Whether there is a copy here, though it may be damaged. */
+    public boolean knows(FileRef file) {
+        return present.contains(file) || damaged.contains(file);
+    }
+
     /** Like {@link #has}, but looks at the disk: the copy is there, and has the right length. */
     public boolean confirm(FileRef file) {
         return has(file) && read(file, 0, ByteBuffer.allocate(0));
@@ -119,7 +124,7 @@ public final class LocalCopies {
 
     /** Fills the buffer with verified bytes from a copy that is known here, or leaves its position alone and returns false. */
     public boolean read(FileRef file, long position, ByteBuffer into) {
-        return (present.contains(file) || damaged.contains(file)) && look(file, position, into) == Finding.READ;
+        return knows(file) && look(file, position, into) == Finding.READ;
     }
 
     /** Like {@link #read}, but goes to the disk whatever is known here, since a copy that was gone may be back, or be kept. */

@@ -8,6 +8,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.StoreException;
@@ -65,7 +66,7 @@ public final class GroupChooser {
                 return Optional.empty();
             }
             List<Entry> groups = snapshot.scan(CopyGroup.PREFIX);
-            HomeGroups homes = homes(usable, groups, placement.copies());
+            HomeGroups homes = homes(withoutTheSick(usable, placement.copies()), groups, placement.copies());
             List<Member> members = placement.key().isPresent()
                     ? homes.forKey(placement.key().getAsLong())
                     : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
@@ -94,6 +95,20 @@ public final class GroupChooser {
             snapshot = view.atLeast(register(snapshot, members, placement.copies()));
         }
         return Optional.empty();
+    }
+
+    /** Leaves out the nodes that are sick or about to leave, unless a file would then have fewer copies, or lie in one rack. */
+    private List<Member> withoutTheSick(List<Member> usable, int copies) {
+        List<Member> well = usable.stream()
+                .filter(member -> cluster.membership().isFitFor(Duty.NEW_FILES, member.id()))
+                .toList();
+        return well.size() < usable.size() && machines(well) >= copies && racks(well) >= Math.min(2, racks(usable))
+                ? well
+                : usable;
+    }
+
+    private static long racks(List<Member> members) {
+        return members.stream().map(Member::rack).distinct().count();
     }
 
     /**

@@ -29,6 +29,11 @@ public final class Regrouping {
 
         /** Whether the node is among the {@link StandIns}, and so must not push out a holder that is not. */
         boolean standsIn(String node);
+
+        /** Whether the node should be recruited only if no other is as safe a place. */
+        default boolean isSick(String node) {
+            return false;
+        }
     }
 
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -159,6 +164,7 @@ public final class Regrouping {
         return outsiders(group)
                 .filter(member -> fits(member.machine(), staying))
                 .min(comparing((Member member) -> racks.contains(member.rack()))
+                        .thenComparing(member -> disks.isSick(member.id()))
                         .thenComparing(member -> fits(member.machine(), holders))
                         .thenComparing(member -> groupsHeld.count(member.id())))
                 .map(Holder::newcomer);

@@ -3,6 +3,8 @@ package dev.weft.store.maintenance;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Duty;
+import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
@@ -44,6 +46,7 @@ final class GroupMover {
                 .map(Member::id)
                 .filter(id -> !answered.contains(id))
                 .toList());
+        Absence.allIn(snapshot).forEach(absence -> givenUp.remove(absence.node()));
         Set<Integer> idle = emptiness.overdue(
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
         var regrouping =
@@ -88,6 +91,11 @@ final class GroupMover {
             @Override
             public boolean standsIn(String node) {
                 return standingIn.contains(node);
+            }
+
+            @Override
+            public boolean isSick(String node) {
+                return !cluster.membership().isFitFor(Duty.NEW_FILES, node);
             }
         };
     }

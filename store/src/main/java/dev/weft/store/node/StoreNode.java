@@ -49,12 +49,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** One node's part of the store. */
 public final class StoreNode implements Store {
     private static final Duration ROUND_PAUSE = Duration.ofSeconds(2);
     private static final Duration GRACE = Duration.ofMinutes(1);
+    private static final int DISK_THREADS_MAX = 16 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final ClusterNode cluster;
     private final RandomGenerator random;
@@ -79,6 +83,12 @@ public final class StoreNode implements Store {
 
     /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
     public StoreNode(ClusterNode cluster, KeptCopies kept, Executor executor, RandomGenerator random) {
+        this(cluster, kept, executor, Runnable::run, random);
+    }
+
+    /** @param diskThreads read this node's copies, so that a caller can turn to another copy meanwhile */
+    public StoreNode(
+            ClusterNode cluster, KeptCopies kept, Executor executor, Executor diskThreads, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
         var view = new GroupView(cluster.catalog());
@@ -89,7 +99,7 @@ public final class StoreNode implements Store {
         pins = new SnapshotPins(cluster, leases);
         copyReceiver = new CopyReceiver(cluster, copies, view);
         replicator = new Replicator(cluster, executor, view, copyReceiver);
-        reader = new FileReader(cluster, copies, view);
+        reader = new FileReader(cluster, copies, view, executor, diskThreads);
         locator = new CopyLocator(cluster, executor, copies, view);
         manifestCache = new ManifestCache(this::readAll);
         maintenanceLeadership = new MaintenanceLeadership(
@@ -133,9 +143,21 @@ public final class StoreNode implements Store {
     }
 
     public static Store start(ClusterNode cluster, StoreFolder folder) {
-        var node = new StoreNode(cluster, folder.kept(), Thread::startVirtualThread, new SecureRandom());
+        var node = new StoreNode(cluster, folder.kept(), Thread::startVirtualThread, diskThreads(), new SecureRandom());
         node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
         return node;
+    }
+
+    /** A read of a file would block a virtual thread's carrier. If all these threads are taken, callers read for themselves. */
+    private static Executor diskThreads() {
+        return new ThreadPoolExecutor(
+                0,
+                DISK_THREADS_MAX,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                Thread.ofPlatform().daemon().name("store-read-", 0).factory(),
+                new ThreadPoolExecutor.CallerRunsPolicy());
     }
 
     @Override
@@ -182,6 +204,11 @@ public final class StoreNode implements Store {
 
     @Override
     public List<Member> holders(FileRef file) {
+        return locator.bestHolders(file);
+    }
+
+    @Override
+    public List<Member> liveHolders(FileRef file) {
         return locator.likelyHolders(file);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
 import dev.weft.store.disk.LocalCopies;
@@ -46,6 +47,14 @@ public final class CopyLocator {
 
     public List<Member> likelyHolders(FileRef file) {
         return liveHolders(file, holder -> !holder.joining());
+    }
+
+    public List<Member> bestHolders(FileRef file) {
+        List<Member> live = likelyHolders(file);
+        List<Member> well = live.stream()
+                .filter(holder -> cluster.membership().isFitFor(Duty.QUERIES, holder.id()))
+                .toList();
+        return well.isEmpty() ? live : well;
     }
 
     public Map<FileRef, List<Member>> locate(Collection<FileRef> files) {

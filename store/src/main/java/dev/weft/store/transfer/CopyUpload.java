@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
@@ -39,6 +40,7 @@ final class CopyUpload {
 
     private final ClusterNode cluster;
     private final Member peer;
+    private final boolean wasFit;
     private final Runnable moved = ProgressWatch.signOfProgress();
     private final FutureTask<Receipt> sending;
 
@@ -46,6 +48,7 @@ final class CopyUpload {
     CopyUpload(ClusterNode cluster, Executor executor, Member peer, DraftCopy draftCopy, Piece first) {
         this.cluster = cluster;
         this.peer = peer;
+        this.wasFit = isPeerFit();
         this.sending = new FutureTask<>(() -> send(draftCopy, first));
         executor.execute(sending);
     }
@@ -54,7 +57,7 @@ final class CopyUpload {
         return peer;
     }
 
-    /** Waits as long as a slow disk may need, but no longer than it takes to hear that the peer is down. */
+    /** Waits as long as a slow disk may need, but no longer than it takes to hear that the peer is down or has fallen sick. */
     Receipt await() throws InterruptedException {
         while (true) {
             try {
@@ -62,6 +65,9 @@ final class CopyUpload {
             } catch (TimeoutException _) {
                 if (!cluster.membership().isAlive(peer.id())) {
                     return new Receipt(Verdict.FAILED, "Machine " + peer.machine() + " is down");
+                }
+                if (wasFit && !isPeerFit()) {
+                    return new Receipt(Verdict.FELL_SICK, "Machine " + peer.machine() + " is unwell");
                 }
             } catch (ExecutionException e) {
                 if (e.getCause() instanceof RpcException failure) {
@@ -75,6 +81,10 @@ final class CopyUpload {
                         e.getCause());
             }
         }
+    }
+
+    private boolean isPeerFit() {
+        return cluster.membership().isFitFor(Duty.NEW_FILES, peer.id());
     }
 
     void cancel() {

@@ -37,6 +37,7 @@ final class FileCalls {
         TAKEN,
         GROUP_CHANGED,
         DISK_FULL,
+        FELL_SICK,
         FAILED
     }
 

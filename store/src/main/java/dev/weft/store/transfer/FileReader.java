@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BanList;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
@@ -23,6 +25,8 @@ import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.transfer.FileCalls.Bytes;
 import dev.weft.store.transfer.FileCalls.Range;
+import dev.weft.store.transfer.ReadRace.Lane;
+import dev.weft.store.transfer.ReadRace.Try;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,8 +37,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
-/** Reads from this node's copy if it is good, and otherwise from whichever holder answers. */
+/** Reads from this node's copy if it is good and in time, and otherwise from whichever holder answers first. */
 public final class FileReader {
     /**
      * The time limit of the first try. Every holder gets a short chance before any gets a long one, so a paused holder
@@ -50,6 +56,21 @@ public final class FileReader {
 
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(8);
     private static final int PATIENT_PASSES_MAX = 3;
+
+    /**
+     * Handing a small read to another thread costs more than the read. So the caller makes it itself if the disk has given
+     * a timely answer within this time.
+     */
+    private static final Duration TRUST_TIME = Duration.ofMillis(20);
+
+    private static final int SMALL_READ_BYTES = 128 << 10;
+
+    /** @param holder empty for this node's own copy, which it may have without being a holder */
+    private record Answer(Optional<Holder> holder, Optional<Miss> miss, ByteBuffer bytes) {
+        static Answer missed(Holder holder, Miss miss) {
+            return new Answer(Optional.of(holder), Optional.of(miss), ByteBuffer.allocate(0));
+        }
+    }
 
     private enum Miss {
         NO_COPY("has no good copy"),
@@ -81,12 +102,24 @@ public final class FileReader {
     }
 
     private final ClusterNode cluster;
+    private final String self;
     private final LocalCopies copies;
     private final GroupView view;
     private final BanList<String> suspects = new BanList<>(Duration.ofSeconds(10));
+    private final PieceBuffers buffers = new PieceBuffers();
+    private final ReadRace race;
+    private final Lane calls;
+    private final Lane disk;
+    private volatile Deadline diskTrusted;
 
-    public FileReader(ClusterNode cluster, LocalCopies copies, GroupView view) {
+    public FileReader(
+            ClusterNode cluster, LocalCopies copies, GroupView view, Executor callThreads, Executor diskThreads) {
+        this.race = new ReadRace(cluster.clock());
+        this.calls = new Lane(callThreads);
+        this.disk = new Lane(diskThreads);
+        this.diskTrusted = Deadline.after(Duration.ZERO, cluster.clock());
         this.cluster = cluster;
+        this.self = cluster.self().id();
         this.copies = copies;
         this.view = view;
         cluster.rpc().handleWithBytes(FileCalls.READ, request -> serve(request.value()));
@@ -120,7 +153,7 @@ public final class FileReader {
     }
 
     private void readPiece(Range range, ByteBuffer into) {
-        if (copies.read(range.file(), range.position(), into)) {
+        if (range.length() <= SMALL_READ_BYTES && !diskTrusted.passed() && readOwn(range, into)) {
             return;
         }
         Map<Holder, Miss> misses = new LinkedHashMap<>();
@@ -150,57 +183,95 @@ public final class FileReader {
             Snapshot snapshot, Range range, ByteBuffer into, Duration timeout, Map<Holder, Miss> misses) {
         Map<Holder, Miss> earlier = Map.copyOf(misses);
         misses.clear();
-        for (Holder holder : likeliestFirst(snapshot, range.file())) {
+        Set<String> overtaken = race.overtaken();
+        Predicate<String> isSlow =
+                node -> overtaken.contains(node) || !cluster.membership().isFitFor(Duty.READS, node);
+        List<Try<Answer>> tries = new ArrayList<>();
+        for (Holder holder : likeliestFirst(snapshot, range.file(), isSlow)) {
             Optional<Member> member = Member.in(snapshot, holder.node());
             boolean alive = cluster.membership().isAlive(holder.node());
-            if (member.isPresent() && !alive && earlier.get(holder) == Miss.SILENT) {
+            if (member.isEmpty()) {
+                misses.put(holder, Miss.GONE);
+            } else if (!alive && earlier.get(holder) == Miss.SILENT) {
                 misses.put(holder, Miss.SILENT);
-                continue;
+            } else if (holder.node().equals(self)) {
+                tries.add(new Try<>(self, disk, () -> look(Optional.of(holder), range)));
+            } else {
+                tries.add(new Try<>(
+                        holder.node(), calls, () -> ask(holder, member.get(), range, alive ? timeout : DOWN_TIMEOUT)));
             }
-            Duration limit = alive ? timeout : DOWN_TIMEOUT;
-            Optional<Miss> miss = member.isEmpty() ? Optional.of(Miss.GONE) : ask(member.get(), range, into, limit);
-            if (miss.isEmpty()) {
-                return true;
-            }
-            misses.put(holder, miss.get());
         }
-        return false;
+        if (copies.knows(range.file()) && tries.stream().map(Try::node).noneMatch(self::equals)) {
+            tries.add(isSlow.test(self) ? tries.size() : 0, new Try<>(self, disk, () -> look(Optional.empty(), range)));
+        }
+        return takeFirstGood(tries, into, misses);
     }
 
-    private List<Holder> likeliestFirst(Snapshot snapshot, FileRef file) {
+    private boolean takeFirstGood(List<Try<Answer>> tries, ByteBuffer into, Map<Holder, Miss> misses) {
+        try {
+            Optional<Answer> good = race.run(tries, answer -> {
+                answer.holder().ifPresent(holder -> answer.miss().ifPresent(miss -> misses.put(holder, miss)));
+                return answer.miss().isEmpty();
+            });
+            good.ifPresent(answer -> {
+                into.put(answer.bytes());
+                if (answer.holder().map(Holder::node).orElse(self).equals(self)) {
+                    buffers.giveBack(answer.bytes());
+                }
+            });
+            return good.isPresent();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException(StoreException.Reason.UNREACHABLE, "Interrupted while reading a file", e);
+        }
+    }
+
+    private List<Holder> likeliestFirst(Snapshot snapshot, FileRef file, Predicate<String> isSlow) {
         List<Holder> holders = new ArrayList<>(
                 CopyGroup.in(snapshot, file.group()).map(CopyGroup::holders).orElse(List.of()));
         Set<String> suspected = suspects.banned(cluster.clock().millis());
         // Readers of one popular file spread over its holders.
-        Collections.rotate(
-                holders, Objects.hash(file.id().serial(), cluster.self().id()));
+        Collections.rotate(holders, Objects.hash(file.id().serial(), self));
         holders.sort(comparing((Holder holder) -> !cluster.membership().isAlive(holder.node()))
                 .thenComparing(holder -> suspected.contains(holder.node()))
+                .thenComparing(holder -> isSlow.test(holder.node()))
+                .thenComparing(holder -> !(holder.node().equals(self) && copies.knows(file)))
                 .thenComparing(Holder::joining));
         return holders;
     }
 
-    private Optional<Miss> ask(Member holder, Range range, ByteBuffer into, Duration timeout) {
-        if (holder.id().equals(cluster.self().id())) {
-            return Miss.of(copies.look(range.file(), range.position(), into));
-        }
+    private boolean readOwn(Range range, ByteBuffer into) {
+        return copies.knows(range.file()) && lookOnDisk(range, into) == Finding.READ;
+    }
+
+    private Answer look(Optional<Holder> holder, Range range) {
+        ByteBuffer bytes = buffers.borrow(range.length());
+        return new Answer(holder, Miss.of(lookOnDisk(range, bytes)), bytes.flip());
+    }
+
+    private Finding lookOnDisk(Range range, ByteBuffer into) {
+        // The trust runs from the start of a read, so a slow one earns none.
+        Deadline trusted = Deadline.after(TRUST_TIME, cluster.clock());
+        Finding finding = copies.look(range.file(), range.position(), into);
+        diskTrusted = trusted;
+        return finding;
+    }
+
+    private Answer ask(Holder holder, Member member, Range range, Duration timeout) {
         try {
-            RpcMessage<Bytes> answer = cluster.rpc().exchange(holder, FileCalls.READ, RpcMessage.of(range), timeout);
-            if (answer.value().finding() != Finding.READ) {
-                return Miss.of(answer.value().finding());
+            RpcMessage<Bytes> answer = cluster.rpc().exchange(member, FileCalls.READ, RpcMessage.of(range), timeout);
+            Optional<Miss> miss = Miss.of(answer.value().finding());
+            if (miss.isPresent()
+                    || (answer.data().remaining() == range.length()
+                            && FileCalls.checksum(answer.data())
+                                    == answer.value().checksum())) {
+                return new Answer(Optional.of(holder), miss, answer.data());
             }
-            if (answer.data().remaining() == range.length()
-                    && FileCalls.checksum(answer.data()) == answer.value().checksum()) {
-                into.put(answer.data());
-                return Optional.empty();
-            }
-        } catch (RpcException e) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new StoreException(StoreException.Reason.UNREACHABLE, "Interrupted while reading a file", e);
-            }
+        } catch (RpcException _) {
+            // No answer is as useless as a damaged one.
         }
-        suspects.ban(holder.id(), cluster.clock().millis());
-        return Optional.of(Miss.SILENT);
+        suspects.ban(member.id(), cluster.clock().millis());
+        return Answer.missed(holder, Miss.SILENT);
     }
 
     private Optional<Snapshot> refresh() {

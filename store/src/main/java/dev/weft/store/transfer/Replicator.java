@@ -3,7 +3,7 @@ package dev.weft.store.transfer;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.health.Duty;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -73,11 +73,11 @@ public final class Replicator {
             this.draftCopy = draftCopy;
             this.sealed = sealed;
             this.placement = placement;
-            // Like suspects, sick nodes are tried all the same if no other node will do.
+            // Like suspects, nodes whose disks take nothing are tried all the same if no other node will do.
             cluster.membership().members().stream()
                     .map(Member::id)
-                    .filter(id -> cluster.membership().isAlive(id)
-                            && !cluster.membership().isFitFor(Duty.NEW_FILES, id))
+                    .filter(id -> cluster.membership().verdict(id).has(Ailment.DISK_FULL)
+                            || cluster.membership().verdict(id).has(Ailment.DISK_FAILING))
                     .forEach(avoided::add);
             if (!draftCopy.isOnDisk()) {
                 avoided.add(cluster.self().id());
@@ -146,6 +146,10 @@ public final class Replicator {
             setback = receipt;
             if (receipt.verdict() == Verdict.GROUP_CHANGED) {
                 view.refresh();
+                return false;
+            }
+            if (receipt.verdict() == Verdict.FELL_SICK) {
+                // The chooser leaves it out, unless that would cost the file a copy.
                 return false;
             }
             avoided.add(node.id());

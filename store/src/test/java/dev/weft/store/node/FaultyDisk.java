@@ -19,6 +19,9 @@ final class FaultyDisk implements Disk {
 
     volatile DiskRoom.Gauge room;
 
+    /** Runs before a file is opened or made, and may hold that up. */
+    volatile Runnable beforeOpening = () -> {};
+
     private final Disk real;
 
     FaultyDisk(Disk real) {
@@ -29,12 +32,14 @@ final class FaultyDisk implements Disk {
     @Override
     public Output create(String name) throws IOException {
         failIf(failsWrites);
+        beforeOpening.run();
         return real.create(name);
     }
 
     @Override
     public Input open(String name) throws IOException {
         failIf(failsReads);
+        beforeOpening.run();
         return real.open(name);
     }
 

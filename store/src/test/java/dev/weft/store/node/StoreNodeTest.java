@@ -10,6 +10,8 @@ import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Absence;
+import dev.weft.cluster.membership.AbsenceKeeper;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.knownbugs.KnownBug;
@@ -40,6 +42,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +91,26 @@ final class StoreNodeTest {
                     .isInstanceOf(IndexOutOfBoundsException.class);
         }
         assertThat(store(3).locate(List.of(file)).get(file)).containsExactlyElementsOf(store(3).holders(file));
+    }
+
+    @Test
+    void nothingIsCopiedWhileANodeIsAnnouncedToBeAway() throws IOException {
+        start(4);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        new Absence(id(1), Optional.empty(), Duration.ofHours(1)).announce(cluster.catalog());
+        nodes.remove(1).cluster().close();
+        var keeper =
+                new AbsenceKeeper(cluster.catalog(), nodes.getFirst().cluster().membership(), clock);
+        keeper.step();
+        runMaintenanceBeyondTheGracePeriod();
+        keeper.step();
+        runMaintenance();
+        assertThat(copiesOf(file)).containsExactly(0);
+
+        clock.sleep(Duration.ofHours(1));
+        keeper.step();
+        runMaintenance();
+        assertThat(copiesOf(file)).hasSize(2);
     }
 
     @Test

@@ -56,6 +56,8 @@ import io.trino.connector.ConnectorServicesProvider;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.eventlistener.EventListenerManager;
 import io.trino.execution.QueryManagerStats;
+import io.trino.execution.SqlTaskManager;
+import io.trino.execution.TaskInfo;
 import io.trino.metadata.CatalogManager;
 import io.trino.metadata.SessionPropertyManager;
 import io.trino.security.AccessControlManager;
@@ -182,6 +184,17 @@ public final class SqlEngine implements AutoCloseable {
     /** Whether a member is alive and has finished starting, so that statements use it. Only a gateway can tell. */
     public static boolean isServing(Membership membership, String nodeId) {
         return SqlReadiness.isReady(membership, nodeId);
+    }
+
+    /** Whether this node has a task of a statement that some other node coordinates. */
+    public boolean worksForAnotherGateway() {
+        boolean gateway = part(ClusterNode.class).self().gateway();
+        return part(SqlTaskManager.class).getAllTaskInfo().stream()
+                .map(TaskInfo::taskStatus)
+                .filter(task -> !task.state().isDone())
+                .anyMatch(task -> !gateway
+                        || !part(DispatchManager.class)
+                                .isQueryRegistered(task.taskId().queryId()));
     }
 
     /** Why queries cannot run on this node, if they cannot. */

@@ -28,8 +28,8 @@ public record BackupListing(
      * The prefixes of the records that describe the cluster. Anything else is backed up, so that a new kind of record
      * is never forgotten.
      */
-    private static final List<String> OF_THE_CLUSTER =
-            List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/", "committing/");
+    private static final List<String> OF_THE_CLUSTER = List.of(
+            "cluster/", "seat/", "member/", "away/", "store/", "job/", "hold/", "costs", "restore/", "committing/");
 
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()

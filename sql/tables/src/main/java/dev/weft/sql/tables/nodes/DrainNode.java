@@ -30,15 +30,7 @@ record DrainNode(Membership membership, Access access, String node, Member.State
     @Override
     public List<List<Object>> run(Context context) {
         access.permissions(context.scope()).requireAdministrator("drain nodes");
-        List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
-                .filter(member -> List.of(member.id(), member.address().toString(), member.machine())
-                        .contains(node))
-                .toList();
-        if (matches.size() != 1) {
-            throw new TrinoException(
-                    GENERIC_USER_ERROR, "'" + node + "' names " + matches.size() + " nodes; see system.nodes");
-        }
-        Member member = matches.getFirst();
+        Member member = NodeNames.find(context.scope().snapshot(), node);
         if (member.gateway() && membership.isAlive(member.id()) && state == Member.State.DRAINING) {
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }

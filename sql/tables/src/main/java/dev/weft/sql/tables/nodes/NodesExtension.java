@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.nodes;
 
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.Extension;
@@ -13,7 +14,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The operator's table and statements. */
-public record NodesExtension(Membership membership, Store store, Access access, Predicate<String> isServing)
+public record NodesExtension(
+        Catalog catalog, Membership membership, Store store, Access access, Predicate<String> isServing)
         implements Extension {
     @Override
     public List<TableProvider> tableProviders() {
@@ -23,16 +25,37 @@ public record NodesExtension(Membership membership, Store store, Access access, 
     @Override
     public Optional<Command> command(String sql) {
         Tokens tokens = new Tokens(sql);
+        if (tokens.accept("ANNOUNCE")) {
+            return Optional.of(announcement(tokens));
+        }
         boolean drain = tokens.accept("DRAIN");
         if (!drain && !tokens.accept("UNDRAIN")) {
             return Optional.empty();
         }
-        tokens.expect("NODE");
-        String node = tokens.expect(Tokens.Kind.STRING, "a node's id, address or machine in quotes")
-                .text();
+        String node = node(tokens);
         boolean forced = drain && tokens.accept("FORCE");
         tokens.expectEnd();
         return Optional.of(
                 new DrainNode(membership, access, node, drain ? Member.State.DRAINING : Member.State.ACTIVE, forced));
+    }
+
+    private Command announcement(Tokens tokens) {
+        String node = node(tokens);
+        Optional<String> length = Optional.empty();
+        if (tokens.accept("AWAY")) {
+            tokens.expect("FOR");
+            length = Optional.of(tokens.expect(Tokens.Kind.STRING, "a time in quotes, such as '10m'")
+                    .text());
+        } else if (!tokens.accept("BACK")) {
+            throw tokens.expected("AWAY or BACK");
+        }
+        tokens.expectEnd();
+        return new AnnounceNode(catalog, membership, access, node, length);
+    }
+
+    private static String node(Tokens tokens) {
+        tokens.expect("NODE");
+        return tokens.expect(Tokens.Kind.STRING, "a node's id, address or machine in quotes")
+                .text();
     }
 }

@@ -10,6 +10,8 @@ import static java.util.stream.Collectors.toMap;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Verdict;
+import dev.weft.cluster.membership.Absence;
+import dev.weft.cluster.membership.Departure;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.StatementScope;
@@ -49,7 +51,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("trouble", VARCHAR),
             new ColumnMetadata("gateway_seats", BIGINT),
             new ColumnMetadata("kept_bytes", BIGINT),
-            new ColumnMetadata("health", VARCHAR));
+            new ColumnMetadata("health", VARCHAR),
+            new ColumnMetadata("stop_waits_for", VARCHAR));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -91,9 +94,12 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         StoreStatus status = status();
         Map<String, StoreStatus.Node> disks =
                 status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        List<String> away =
+                Absence.allIn(scope.snapshot()).stream().map(Absence::node).toList();
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
-                .map(member -> row(member, Optional.ofNullable(disks.get(member.id())), status))
+                .map(member ->
+                        row(member, away.contains(member.id()), Optional.ofNullable(disks.get(member.id())), status))
                 .toList();
     }
 
@@ -116,8 +122,10 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         }
     }
 
-    private List<Object> row(Member member, Optional<StoreStatus.Node> disk, StoreStatus status) {
-        Verdict verdict = membership.verdict(member.id());
+    private List<Object> row(Member member, boolean away, Optional<StoreStatus.Node> disk, StoreStatus status) {
+        // The judge hears of an announcement a moment after the statement that made it has ended.
+        Verdict judged = membership.verdict(member.id());
+        Verdict verdict = away ? judged.with(Ailment.AWAY) : judged.without(Ailment.AWAY);
         return Arrays.asList(
                 member.id(),
                 member.address().toString(),
@@ -138,7 +146,37 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 verdict.without(Ailment.DOWN).without(Ailment.STARTING).reason().orElse(null),
                 member.gateway() ? membership.gatewaySeats() : null,
                 disk.map(StoreStatus.Node::keptBytes).orElse(null),
-                verdict.standing().name().toLowerCase(Locale.ROOT));
+                verdict.standing().name().toLowerCase(Locale.ROOT),
+                away && membership.isAlive(member.id())
+                        ? stopWaitsFor(member, status).orElse(null)
+                        : null);
+    }
+
+    /** What must happen before stopping a node costs nothing. */
+    private Optional<String> stopWaitsFor(Member leaver, StoreStatus status) {
+        Predicate<String> standsIn = id -> !id.equals(leaver.id())
+                && isServing.test(id)
+                && !membership.verdict(id).has(Ailment.AWAY);
+        List<String> gateways = membership.members().stream()
+                .filter(Member::gateway)
+                .map(Member::id)
+                .toList();
+        if (leaver.gateway() && gateways.size() > 1) {
+            if (2 * gateways.stream().filter(standsIn).count() <= gateways.size()) {
+                return Optional.of("another gateway to be back");
+            }
+            if (membership.leader().map(Member::id).orElse(leaver.id()).equals(leaver.id())) {
+                return Optional.of("another gateway to take the lead");
+            }
+        }
+        boolean holdsLastCopies = status.groups().stream()
+                .filter(group -> group.files() > 0
+                        && group.members().size() > 1
+                        && group.members().contains(leaver.id()))
+                .anyMatch(group -> group.members().stream().noneMatch(standsIn));
+        return holdsLastCopies
+                ? Optional.of("another holder of its files to be back")
+                : Departure.waitsFor(membership, leaver.id());
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */

@@ -2,6 +2,8 @@ package dev.weft.sql.trino.nodes;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Duty;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.reuse.SharedResults;
 import io.airlift.slice.XxHash64;
@@ -31,7 +33,7 @@ import java.util.stream.Collectors;
  * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
  *
  * @param narrow whether all that follows the scans is so little that the gateway does it
- * @param avoidsGateway whether its disk is full or failing. Trino cannot do without it, but it should not write or spill
+ * @param avoidsGateway whether it is sick or about to leave. Trino cannot do without it, but it should not write or spill
  * @param sharesResults whether the statement has {@link SharedResults}, whose uses must all meet on the gateway
  */
 public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avoidsGateway, boolean sharesResults)
@@ -57,7 +59,10 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avo
                 return new SingleNodeView(only.get(), gateway);
             }
             NodeSelector all = uniform.createNodeSelector(session);
-            boolean avoid = cluster.diskTrouble().isPresent()
+            boolean avoid = !cluster.membership()
+                            .verdict(gateway.getNodeIdentifier())
+                            .without(Ailment.STARTING)
+                            .isFitFor(Duty.QUERIES)
                     && !all.allNodes().stream().allMatch(gateway::equals);
             if (avoid && all.allNodes().contains(gateway)) {
                 leaveOutGateway(all);

@@ -73,7 +73,7 @@ public record TableListings(Store store, ManifestTree manifests) {
                         file.firstBucket(),
                         file.tree().rows(),
                         file.tree().bytes(),
-                        store.holders(file.ref()).stream()
+                        store.liveHolders(file.ref()).stream()
                                 .map(Member::id)
                                 .sorted()
                                 .toList()))
