@@ -12,9 +12,9 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
-import dev.weft.training.job.records.Verdict;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
@@ -70,7 +70,11 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             return loss.isPresent() && mayComputeAgain(current)
                     ? Outcome.RESULT_LOST
                     : commit(Jobs.end(
-                            Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), loss), Instant.now()));
+                            Transaction.on(snapshot),
+                            run,
+                            error,
+                            new HoldoutVerdict(Optional.empty(), loss),
+                            Instant.now()));
         }
         try (PinnedSnapshot pin = store.pin();
                 OpenLease open = store.openLease("the result of model " + model.name())) {
@@ -79,8 +83,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             if (loss.isPresent() && mayComputeAgain(job)) {
                 return Outcome.RESULT_LOST;
             }
-            Verdict verdict = loss.isPresent()
-                    ? new Verdict(Optional.empty(), loss)
+            HoldoutVerdict verdict = loss.isPresent()
+                    ? new HoldoutVerdict(Optional.empty(), loss)
                     : new Review(pin.snapshot(), job, open.lease()).verdict();
             Snapshot now = cluster.catalog().snapshot();
             if (!Versions.latest(now, model).equals(Versions.latest(pin.snapshot(), model))
@@ -121,7 +125,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 .isPresent();
         var objection = Optional.of(needsJudging ? NOT_SCORED : OUT_OF_REACH);
         return commit(Jobs.end(
-                Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), objection), Instant.now()));
+                Transaction.on(snapshot), run, error, new HoldoutVerdict(Optional.empty(), objection), Instant.now()));
     }
 
     private Outcome commit(Transaction transaction) {
@@ -146,16 +150,16 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             this.lease = lease;
         }
 
-        Verdict verdict() {
+        HoldoutVerdict verdict() {
             Version result;
             try {
                 result = restoredBest().orElse(latest);
             } catch (ModelException e) {
                 String reason = "Training stopped early, but cannot go back to its best version. " + e.getMessage();
-                return new Verdict(Optional.empty(), Optional.of(reason));
+                return new HoldoutVerdict(Optional.empty(), Optional.of(reason));
             }
             if (!job.hasMade(result)) {
-                return Verdict.NONE;
+                return HoldoutVerdict.NONE;
             }
             try {
                 Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> job.hasMade(latest));
@@ -170,7 +174,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 // The message can quote the source, which not everyone who sees the job may read.
                 LOG.warn("Job %d cannot score its held-out rows: %s", job.id(), e.getMessage());
                 String reason = Validator.NO_ROWS.equals(e.getMessage()) ? Validator.NO_ROWS : NOT_SCORED;
-                return new Verdict(Optional.of(result), Optional.of(reason));
+                return new HoldoutVerdict(Optional.of(result), Optional.of(reason));
             }
         }
 
@@ -192,7 +196,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     .map(version -> version.measured(version.smoothedLoss(), latest.trend(), version.heldOut()));
         }
 
-        private Verdict judge(Version result, FileRef tonight, float loss) {
+        private HoldoutVerdict judge(Version result, FileRef tonight, float loss) {
             if (!Float.isFinite(loss)) {
                 return withheld(
                         flawed(result),
@@ -200,7 +204,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             }
             float ofConstant = validator.lossOfBestConstant(model, tonight);
             boolean hasLearned = loss < ofConstant;
-            Verdict compared = compareWithPublished(hasLearned ? result : flawed(result), tonight);
+            HoldoutVerdict compared = compareWithPublished(hasLearned ? result : flawed(result), tonight);
             return hasLearned || compared.objection().isPresent()
                     ? compared
                     : withheld(flawed(result), noBetterThanAConstant(result, loss, ofConstant));
@@ -210,8 +214,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             return version.judged(standing -> standing.withFlaw(Optional.of(Standing.Flaw.NO_BETTER_THAN_A_CONSTANT)));
         }
 
-        private static Verdict withheld(Version result, String reason) {
-            return new Verdict(Optional.of(result), Optional.of(reason));
+        private static HoldoutVerdict withheld(Version result, String reason) {
+            return new HoldoutVerdict(Optional.of(result), Optional.of(reason));
         }
 
         private static String noBetterThanAConstant(Version result, float loss, float ofConstant) {
@@ -225,11 +229,11 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                             ofConstant);
         }
 
-        private Verdict compareWithPublished(Version result, FileRef tonight) {
+        private HoldoutVerdict compareWithPublished(Version result, FileRef tonight) {
             Optional<Version> incumbent =
                     Versions.published(snapshot, model).filter(version -> version.number() < result.number());
             if (incumbent.isEmpty() || job.terms().unpublished()) {
-                return new Verdict(Optional.of(result), Optional.empty());
+                return new HoldoutVerdict(Optional.of(result), Optional.empty());
             }
             Version published = incumbent.get();
             if (DamageProbe.whatIsLost(published, store).isPresent()) {
@@ -247,7 +251,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     .or(() -> compareOnEarlierRows(result, published))
                     .or(() -> loss > publishedLoss ? objectionToDecline(result, decline) : Optional.empty())
                     .map(reason -> withheld(result.judged(standing -> standing.withDecline(0)), reason))
-                    .orElseGet(() -> new Verdict(
+                    .orElseGet(() -> new HoldoutVerdict(
                             Optional.of(result.judged(standing -> standing.withDecline(decline))), Optional.empty()));
         }
 

@@ -191,7 +191,7 @@ public final class Jobs {
 
     /** Ends a job that has failed, or whose model has no holdout to judge its result by. */
     public static Transaction end(Snapshot snapshot, RunId run, Optional<String> error, Instant now) {
-        return end(Transaction.on(snapshot), run, error, Verdict.NONE, now);
+        return end(Transaction.on(snapshot), run, error, HoldoutVerdict.NONE, now);
     }
 
     /**
@@ -201,7 +201,7 @@ public final class Jobs {
      * @param transaction guards the files that the verdict names, and the majority that a restored version needs
      */
     public static Transaction end(
-            Transaction.Builder transaction, RunId run, Optional<String> error, Verdict verdict, Instant now) {
+            Transaction.Builder transaction, RunId run, Optional<String> error, HoldoutVerdict verdict, Instant now) {
         Snapshot snapshot = transaction.snapshot();
         Job job = current(snapshot, run);
         TrainingRecipe recipe = job.recipe().orElseThrow();

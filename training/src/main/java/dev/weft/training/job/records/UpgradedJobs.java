@@ -30,6 +30,6 @@ public final class UpgradedJobs {
                 ? "An upgrade ended this job at its last commit, version %d; a new TRAIN goes on from there"
                         .formatted(latest)
                 : "An upgrade ended this job before its first commit; TRAIN the model again";
-        Jobs.end(change, new RunId(job.id(), job.attempt()), Optional.of(error), Verdict.NONE, Instant.now());
+        Jobs.end(change, new RunId(job.id(), job.attempt()), Optional.of(error), HoldoutVerdict.NONE, Instant.now());
     }
 }

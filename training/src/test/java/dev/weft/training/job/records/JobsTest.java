@@ -278,7 +278,7 @@ final class JobsTest {
         apply(submission(false));
         RunId bad = openAttempt(Jobs.activeOn(now(), MODEL).orElseThrow().id());
         commit(bad, 10, 20);
-        var worse = new Verdict(Optional.empty(), Optional.of("It is worse"));
+        var worse = new HoldoutVerdict(Optional.empty(), Optional.of("It is worse"));
         apply(Jobs.end(Transaction.on(now()), bad, Optional.empty(), worse, Instant.EPOCH));
         forgetJobs();
         assertThat(Tags.of(now(), MODEL).withholds()).isTrue();

@@ -9,6 +9,6 @@ import java.util.Optional;
  * @param result the latest version with its held-out loss, or a new one that restores the job's best
  * @param objection why the result must not be published
  */
-public record Verdict(Optional<Version> result, Optional<String> objection) {
-    public static final Verdict NONE = new Verdict(Optional.empty(), Optional.empty());
+public record HoldoutVerdict(Optional<Version> result, Optional<String> objection) {
+    public static final HoldoutVerdict NONE = new HoldoutVerdict(Optional.empty(), Optional.empty());
 }
