@@ -69,6 +69,10 @@ public sealed interface Operator {
         WEIGHTS
     }
 
+    default Alignment alignment() {
+        return Alignment.NONE;
+    }
+
     default List<Integer> inputs() {
         return switch (this) {
             case Read _, Batch _, Lookup _ -> List.of();

@@ -3,6 +3,7 @@ package dev.weft.planner;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Geometry.Strategy;
+import dev.weft.planner.layout.Grain;
 import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LayoutSkeleton;
@@ -180,10 +181,10 @@ record LayoutCandidates(
         List<List<Share>> stages = arrangement.strategy() == Strategy.PIPELINE
                 ? StageAssigner.pipeline(loads, line, arrangement.snap())
                 : Collections.nCopies(loads.size(), line);
+        Grain grain = workload.grain().inBlocksOf(geometry.block());
         List<Layout.Home> homes = IntStream.range(0, loads.size())
                 .mapToObj(index -> new Layout.Home(
-                        loads.get(index).slot(),
-                        Tiler.tile(loads.get(index).shape(), stages.get(index), geometry.block())))
+                        loads.get(index).slot(), Tiler.tile(loads.get(index).shape(), stages.get(index), grain.tile())))
                 .toList();
         int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
         return new Layout(
@@ -192,6 +193,7 @@ record LayoutCandidates(
                 replicas,
                 homes,
                 geometry.block(),
+                grain,
                 microBatch,
                 GROUP_ROWS,
                 PIECE_WIDTH,

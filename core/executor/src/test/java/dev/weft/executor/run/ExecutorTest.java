@@ -493,6 +493,7 @@ final class ExecutorTest {
                 planned.replicas(),
                 planned.homes(),
                 planned.block(),
+                planned.grain(),
                 planned.microBatch(),
                 planned.groupRowsMax(),
                 pick(random, 64, 1024),

@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * @param slack 1 if a batch can pass through the program before the one ahead of it has, and otherwise 0
  */
 public record ArithmeticProfile(
-        List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes, int slack) {
+        List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes, int slack, Grain grain) {
     /**
      * The most arithmetic that the light matrices may have together. They go wherever their inputs are, so they must be
      * too little to unbalance the nodes.
@@ -73,7 +73,13 @@ public record ArithmeticProfile(
                 .mapToLong(KeyedTable::expectedBytes)
                 .sum();
         return new ArithmeticProfile(
-                withoutLight(loads, flops), flops, stateBytes, batchRows, keyedBytes, slackOf(step));
+                withoutLight(loads, flops),
+                flops,
+                stateBytes,
+                batchRows,
+                keyedBytes,
+                slackOf(step),
+                Grain.of(operators));
     }
 
     /**

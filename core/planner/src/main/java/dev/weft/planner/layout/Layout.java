@@ -11,7 +11,7 @@ import java.util.List;
  * @param machines for each node of the run, its index in the list of machines that was offered
  * @param replicas how many equal sets of nodes each hold the whole model and take a part of the batch
  * @param homes the tiles of the matrices that cause most of the work, in the last replica; all other values are placed beside these
- * @param block the number of rows or columns that the borders of tiles are multiples of
+ * @param block the rows and columns of a stored block
  * @param microBatch how many rows of the batch travel through the pipeline together
  * @param groupRowsMax about how many rows a gradient takes at once; each time it reads and writes a whole tile, so more is cheaper
  * @param pieceWidth the most columns of a result that one task computes, and that one message carries along a chain
@@ -23,6 +23,7 @@ public record Layout(
         int replicas,
         List<Home> homes,
         int block,
+        Grain grain,
         int microBatch,
         int groupRowsMax,
         int pieceWidth,
@@ -58,7 +59,8 @@ public record Layout(
 
     public int groupRows() {
         int rows = thrift.window() == 0 ? groupRowsMax : Math.min(groupRowsMax, thrift.window() / GROUPS_IN_A_WINDOW);
-        return Math.max(1, rows / microBatch) * microBatch;
+        int least = Grain.commonMultiple(microBatch, grain.batch());
+        return Math.max(1, rows / least) * least;
     }
 
     /** How many groups of rows a node may have under way. */
@@ -68,26 +70,48 @@ public record Layout(
 
     public Layout withHomes(List<Home> others) {
         return new Layout(
-                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire, slack);
+                strategy,
+                machines,
+                replicas,
+                others,
+                block,
+                grain,
+                microBatch,
+                groupRowsMax,
+                pieceWidth,
+                thrift,
+                wire,
+                slack);
     }
 
     public Layout withMicroBatch(int rows) {
         return new Layout(
-                strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire, slack);
+                strategy, machines, replicas, homes, block, grain, rows, groupRowsMax, pieceWidth, thrift, wire, slack);
     }
 
     public Layout withPieceWidth(int cols) {
         return new Layout(
-                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, cols, thrift, wire, slack);
+                strategy, machines, replicas, homes, block, grain, microBatch, groupRowsMax, cols, thrift, wire, slack);
     }
 
     public Layout withGroupRowsMax(int rows) {
         return new Layout(
-                strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire, slack);
+                strategy, machines, replicas, homes, block, grain, microBatch, rows, pieceWidth, thrift, wire, slack);
     }
 
     public Layout with(MemoryPolicy other) {
         return new Layout(
-                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire, slack);
+                strategy,
+                machines,
+                replicas,
+                homes,
+                block,
+                grain,
+                microBatch,
+                groupRowsMax,
+                pieceWidth,
+                other,
+                wire,
+                slack);
     }
 }

@@ -17,8 +17,14 @@ public final class Rects {
 
     /** Cuts a span into near-equal pieces of at most about the given length. */
     public static List<Span> pieces(Span span, int most) {
+        return pieces(span, most, 1);
+    }
+
+    /** The same, with all pieces but the last a multiple of some length. */
+    public static List<Span> pieces(Span span, int most, int multiple) {
+        int unit = Grain.commonMultiple(PIECE_ALIGN, multiple);
         int count = Math.ceilDiv(span.length(), most);
-        long length = (long) Math.ceilDiv(Math.ceilDiv(span.length(), count), PIECE_ALIGN) * PIECE_ALIGN;
+        long length = (long) Math.ceilDiv(Math.ceilDiv(span.length(), count), unit) * unit;
         List<Span> pieces = new ArrayList<>();
         for (long from = span.from(); from < span.to(); from += length) {
             Cancellation.pass();

@@ -65,7 +65,8 @@ public final class TileRebalancer {
                         Tiler.cut(
                                 grid.whole,
                                 grid.scaled(scales),
-                                (length, weights) -> deal(length, weights, layout.block()))))
+                                (length, weights) ->
+                                        deal(length, weights, layout.grain().tile()))))
                 .toList());
     }
 

@@ -89,7 +89,7 @@ public final class OperatorPlacement {
     }
 
     public List<WorkBox> boxes(int id) {
-        return boxes.computeIfAbsent(id, _ -> wholeBoxes(groupTiles(id)));
+        return boxes.computeIfAbsent(id, _ -> WorkBox.aligned(wholeBoxes(groupTiles(id)), operators.get(id)));
     }
 
     /** Where an operator's finished values appear. */
@@ -165,7 +165,7 @@ public final class OperatorPlacement {
     }
 
     private void settle(int id, List<WorkBox> parts) {
-        boxes.put(id, parts);
+        boxes.put(id, WorkBox.aligned(parts, operators.get(id)));
         adopt(id, tiles(id));
     }
 

@@ -65,7 +65,7 @@ public final class SlotLocations {
         List<Tiler.Share> shares = IntStream.range(0, (int) Math.min(wanted, layout.nodesPerReplica()))
                 .mapToObj(node -> new Tiler.Share(layout.peerInReplica(node, layout.replicas() - 1), 1))
                 .toList();
-        return Tiler.tile(shape, shares, layout.block());
+        return Tiler.tile(shape, shares, layout.grain().tile());
     }
 
     private boolean isWholeBlocks(List<Tile> tiles) {

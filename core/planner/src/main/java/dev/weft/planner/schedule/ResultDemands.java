@@ -1,9 +1,11 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.language.Operator;
 import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.place.WorkBox;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,12 +36,27 @@ final class ResultDemands {
     }
 
     /** For an operator that each node computes for itself: what to compute so that nothing is computed twice. */
-    List<WorkBox> asBoxes(int operator) {
+    List<WorkBox> asBoxes(int id, Operator operator) {
         Map<Integer, List<Rect>> byNode = new TreeMap<>();
-        of(operator)
-                .forEach(tile -> Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), tile.rect()));
+        for (Tile tile : of(id)) {
+            Rect aligned = new Rect(
+                    widened(
+                            tile.rect().rows(),
+                            operator.alignment().rows(),
+                            operator.shape().rows()),
+                    widened(
+                            tile.rect().cols(),
+                            operator.alignment().cols(),
+                            operator.shape().cols()));
+            Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), aligned);
+        }
         List<WorkBox> boxes = new ArrayList<>();
         byNode.forEach((node, rects) -> rects.forEach(rect -> boxes.add(WorkBox.whole(rect, node))));
         return boxes;
+    }
+
+    private static Span widened(Span span, int multiple, int end) {
+        return new Span(span.from() / multiple * multiple, (int)
+                Math.min(end, (long) Math.ceilDiv(span.to(), multiple) * multiple));
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Grain;
 import dev.weft.planner.task.Task;
 import java.util.List;
 
@@ -8,6 +9,6 @@ import java.util.List;
 public record Schedule(Frame frame, List<Task> tasks) {
     /** The most products that an example passes through, on whichever nodes. */
     public int depth() {
-        return new TaskPositions(frame).depthMax();
+        return new TaskPositions(frame, Grain.FINEST).depthMax();
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.language.Alignment;
 import dev.weft.language.Cancellation;
 import dev.weft.language.Operator;
 import dev.weft.language.Shape;
@@ -74,7 +75,7 @@ final class TaskGenerator {
         this.placement = placement;
         this.outlets = outlets;
         this.values = IntStream.range(0, operators.size()).toArray();
-        this.taskPositions = new TaskPositions(frame);
+        this.taskPositions = new TaskPositions(frame, layout.grain());
         this.properties = new ValueProperties(operators);
         this.tasks = new TaskList(nodes, operators.size());
     }
@@ -100,7 +101,7 @@ final class TaskGenerator {
         for (int id = operators.size() - 1; id >= 0; id--) {
             Cancellation.pass();
             Operator operator = operators.get(id);
-            boxes.put(id, placement.isFree(id) ? demands.asBoxes(id) : placement.boxes(id));
+            boxes.put(id, placement.isFree(id) ? demands.asBoxes(id, operator) : placement.boxes(id));
             List<Integer> inputs = operator.inputs();
             for (WorkBox box : boxes.get(id)) {
                 List<Rect> operands = Operands.of(operator, box, operators);
@@ -210,6 +211,7 @@ final class TaskGenerator {
      */
     private List<Rect> pieces(int id, WorkBox box, List<WorkBox> next) {
         Rect result = box.result();
+        Alignment alignment = operators.get(id).alignment();
         List<Span> rows = List.of(result.rows());
         List<Span> cols = List.of(result.cols());
         switch (operators.get(id)) {
@@ -223,14 +225,16 @@ final class TaskGenerator {
             when !apply.shape().batched() ->
                 rows = Rects.pieces(
                         result.rows(),
-                        Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
-            case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
-            case Operator.Product product when product.shape().batched() -> cols = piecesOfOneMessage(result, next);
+                        Math.max(1, ELEMENTS_PER_TASK / result.cols().length()),
+                        alignment.rows());
+            case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth(), alignment.cols());
+            case Operator.Product product
+            when product.shape().batched() -> cols = piecesOfOneMessage(result, next, alignment);
             case Operator.Product _ -> {
-                cols = Rects.pieces(result.cols(), Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX));
+                cols = Rects.pieces(result.cols(), Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX), alignment.cols());
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
                 int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
-                rows = Rects.pieces(result.rows(), height);
+                rows = Rects.pieces(result.rows(), height, alignment.rows());
             }
         }
         List<Rect> pieces = new ArrayList<>();
@@ -244,7 +248,7 @@ final class TaskGenerator {
     }
 
     /** Cuts a result's columns so that each piece goes whole to one of the next boxes. */
-    private List<Span> piecesOfOneMessage(Rect result, List<WorkBox> next) {
+    private List<Span> piecesOfOneMessage(Rect result, List<WorkBox> next, Alignment alignment) {
         List<Tile> takers = new ArrayList<>();
         for (WorkBox box : next) {
             if (box.result().overlaps(result)) {
@@ -253,7 +257,7 @@ final class TaskGenerator {
         }
         List<Span> pieces = new ArrayList<>();
         Rects.cut(result.cols(), takers, Rect::cols)
-                .forEach(cols -> pieces.addAll(Rects.pieces(cols, layout.pieceWidth())));
+                .forEach(cols -> pieces.addAll(Rects.pieces(cols, layout.pieceWidth(), alignment.cols())));
         return pieces;
     }
 

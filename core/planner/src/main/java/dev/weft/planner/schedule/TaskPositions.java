@@ -3,6 +3,7 @@ package dev.weft.planner.schedule;
 import dev.weft.language.Operator;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.Grain;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.TaskPosition;
 import java.util.Arrays;
@@ -26,11 +27,13 @@ import java.util.List;
  */
 final class TaskPositions {
     private final List<Operator> operators;
+    private final Grain grain;
     private final Granularity[] granularities;
     private final int[] phases;
     private final TaskPosition[] origins;
 
-    TaskPositions(Frame frame) {
+    TaskPositions(Frame frame, Grain grain) {
+        this.grain = grain;
         operators = frame.operators();
         granularities = operators.stream().map(this::granularityOf).toArray(Granularity[]::new);
         phases = new int[granularities.length];
@@ -119,8 +122,13 @@ final class TaskPositions {
             case Operator.Reduce reduce ->
                 reduce.over() == Operator.Axis.ROWS ? Granularity.GROUP : Granularity.MICRO_BATCH;
             case Operator.Product product when Anchor.streamsRows(product, operators) -> Granularity.MICRO_BATCH;
+            // Groups suit the typical iteration. A sum of another one that they would cut wrongly takes the whole batch
+            // at once.
             case Operator.Product product ->
-                Anchor.sumsOverBatch(product, operators) ? Granularity.GROUP : Granularity.ONCE;
+                Anchor.sumsOverBatch(product, operators)
+                                && grain.batch() % product.alignment().inner() == 0
+                        ? Granularity.GROUP
+                        : Granularity.ONCE;
         };
     }
 
