@@ -12,7 +12,8 @@ import java.lang.ref.Reference;
  *
  * <p>A message has a header of four little-endian integers: version and form, rows, columns, and its own length. The
  * plain form goes on with all elements; the sparse form with a bitmap of those that are not +0, and their values; the
- * tight form with {@link TightRows}. No form depends on the width of the machine's vectors.
+ * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link IntegerRows} at any
+ * effort, and partial sums as {@link SumRows}. No form depends on the width of the machine's vectors.
  */
 public final class MatrixCodec {
     /** How much processor time to spend on saving bytes. The order is part of the format. */
@@ -32,6 +33,8 @@ public final class MatrixCodec {
     private static final int SLACK_BYTES = 256;
 
     private static final Effort[] FORMS = Effort.values();
+    private static final int INTEGERS = FORMS.length;
+    private static final int SUMS = INTEGERS + 1;
 
     private MatrixCodec() {}
 
@@ -47,11 +50,13 @@ public final class MatrixCodec {
      */
     public static long encode(Matrix in, Matrix gate, Effort effort, MemorySegment out) {
         long start = Raw.address(out, Math.toIntExact(maxBytes(in.rows(), in.cols())));
-        if (gate != null) {
-            Raw.requireShape(gate, in.rows(), in.cols());
+        long body = start + HEADER_BYTES;
+        long integersEnd = new IntegerRows(in, in.cols(), gate).encode(body);
+        if (integersEnd != IntegerBlocks.NOT_INTEGERS) {
+            Reference.reachabilityFence(gate);
+            return writeHeader(INTEGERS, in, integersEnd - start, out);
         }
         Effort form = effort == Effort.PLAIN && gate != null ? Effort.SPARSE : effort;
-        long body = start + HEADER_BYTES;
         long end = switch (form) {
             case PLAIN -> {
                 in.copyTo(plain(out, in));
@@ -60,11 +65,51 @@ public final class MatrixCodec {
             case SPARSE -> Bitmaps.encode(in, gate, body);
             case TIGHT -> TightRows.encode(in, gate, body);
         };
-        out.set(INT, 0, VERSION | form.ordinal() << FORM_SHIFT);
+        return writeHeader(form.ordinal(), in, end - start, out);
+    }
+
+    /**
+     * Writes a message of partial sums, which are doubles, each in two of the matrix's columns. A zero loses its sign.
+     *
+     * @param gate if not null, it has a column for each sum, and those whose gate is not above zero are left out
+     */
+    public static long encodeSums(Matrix sums, Matrix gate, MemorySegment out) {
+        long start = Raw.address(out, Math.toIntExact(maxBytes(sums.rows(), sums.cols())));
+        long end = new SumRows(sums, gate, false).encode(start + HEADER_BYTES);
+        Reference.reachabilityFence(gate);
+        return writeHeader(SUMS, sums, end - start, out);
+    }
+
+    /**
+     * Reads a message of {@link #encodeSums}, and sets the sums to it or adds it to them. Those left out count as zero.
+     *
+     * @param gate the same as the sender's
+     */
+    public static void decodeSums(MemorySegment in, Matrix gate, Matrix sums, boolean add) {
+        require(readForm(in, sums) == SUMS, "it holds no sums");
+        long length = Integer.toUnsignedLong(in.get(INT, 12));
+        long start = Raw.address(in, length);
+        new SumRows(sums, gate, add).decode(start + HEADER_BYTES, start + length);
+        Reference.reachabilityFence(in);
+        Reference.reachabilityFence(gate);
+        Reference.reachabilityFence(sums);
+    }
+
+    private static long writeHeader(int form, Matrix in, long length, MemorySegment out) {
+        out.set(INT, 0, VERSION | form << FORM_SHIFT);
         out.set(INT, 4, in.rows());
         out.set(INT, 8, in.cols());
-        out.set(INT, 12, (int) (end - start));
-        return end - start;
+        out.set(INT, 12, (int) length);
+        Reference.reachabilityFence(in);
+        return length;
+    }
+
+    private static int readForm(MemorySegment in, Matrix out) {
+        requireRoom(HEADER_BYTES, in.byteSize());
+        require((short) in.get(INT, 0) == VERSION, "its version is unknown");
+        require(in.get(INT, 4) == out.rows() && in.get(INT, 8) == out.cols(), "it has another shape");
+        requireRoom(Integer.toUnsignedLong(in.get(INT, 12)), in.byteSize());
+        return in.get(INT, 0) >>> FORM_SHIFT;
     }
 
     /**
@@ -73,14 +118,16 @@ public final class MatrixCodec {
      * @throws IllegalArgumentException if it is malformed, or not of the shape of {@code out}
      */
     public static void decode(MemorySegment in, Matrix out) {
-        requireRoom(HEADER_BYTES, in.byteSize());
-        require((short) in.get(INT, 0) == VERSION, "its version is unknown");
-        int form = in.get(INT, 0) >>> FORM_SHIFT;
-        require(form < FORMS.length, "its form is unknown");
-        require(in.get(INT, 4) == out.rows() && in.get(INT, 8) == out.cols(), "it has another shape");
+        int form = readForm(in, out);
+        require(form <= INTEGERS, "its form is unknown");
         long length = Integer.toUnsignedLong(in.get(INT, 12));
-        requireRoom(length, in.byteSize());
         long start = Raw.address(in, length);
+        if (form == INTEGERS) {
+            new IntegerRows(out, out.cols(), null).decode(start + HEADER_BYTES, start + length);
+            Reference.reachabilityFence(in);
+            Reference.reachabilityFence(out);
+            return;
+        }
         switch (FORMS[form]) {
             case PLAIN -> {
                 requireRoom(HEADER_BYTES + (long) out.rows() * out.cols() * Float.BYTES, length);
