@@ -1,5 +1,6 @@
 package dev.weft.tensor.product;
 
+import dev.weft.tensor.Quantization;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -9,7 +10,8 @@ import java.lang.foreign.MemorySegment;
  * @param inner the length of the index that the product sums over
  * @param skipsZeros whether products with this right operand may leave out the left one's zeros; see {@link Products#skippingZeros}
  */
-public record Packed(MemorySegment data, int outer, int inner, Side side, boolean skipsZeros) {
+public record Packed(
+        MemorySegment data, int outer, int inner, Side side, Quantization quantization, boolean skipsZeros) {
     public enum Side {
         LEFT,
         RIGHT
@@ -17,12 +19,19 @@ public record Packed(MemorySegment data, int outer, int inner, Side side, boolea
 
     /** Returns the same operand, after its bytes have been moved. */
     public Packed at(MemorySegment moved) {
-        return new Packed(moved, outer, inner, side, skipsZeros);
+        return new Packed(moved, outer, inner, side, quantization, skipsZeros);
     }
 
     /**
      * Returns a bound on the packed size, for the planner. It holds on any processor, and computing it loads no kernel.
      */
+    public static long bytesAtMost(Side side, int outer, int inner, Quantization quantization) {
+        if (quantization == Quantization.NONE) {
+            return bytesAtMost(side, outer, inner);
+        }
+        return side == Side.LEFT ? IntegerBlock.leftBytes(outer, inner) : IntegerBlock.rightBytes(inner, outer);
+    }
+
     public static long bytesAtMost(Side side, int outer, int inner) {
         return switch (side) {
             case LEFT ->

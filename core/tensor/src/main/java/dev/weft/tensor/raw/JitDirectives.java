@@ -33,11 +33,13 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/IntegerBlocks.*",
              "-dev/weft/tensor/wire/SumRows.*Floats",
              "-dev/weft/tensor/product/Packing.copy*",
+             "-dev/weft/tensor/product/*.loop*",
              "-dev/weft/tensor/product/NonZeroTerms.markNonZeros",
              "-dev/weft/tensor/fold/Folds.*Row",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/product/Generated*.*",
+                      "dev/weft/tensor/product/*.loop*",
                       "dev/weft/tensor/elementwise/Transcendentals.*",
                       "dev/weft/tensor/elementwise/RandomStrips.*",
                       "dev/weft/tensor/fold/Fingerprint.ofRow",

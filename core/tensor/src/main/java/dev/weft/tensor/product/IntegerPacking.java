@@ -1,0 +1,148 @@
+package dev.weft.tensor.product;
+
+import static dev.weft.tensor.Quantization.SEGMENT;
+import static dev.weft.tensor.product.IntegerBlock.COLS;
+import static dev.weft.tensor.product.IntegerBlock.RUN;
+import static dev.weft.tensor.product.IntegerBlock.padded;
+
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.raw.Raw;
+import dev.weft.tensor.raw.Scratch;
+
+/** Quantizes a matrix into the {@link IntegerBlock}s of a packed operand. What must be transposed is transposed as words, which are fewer. */
+final class IntegerPacking {
+    /** So many lines have words that fill a cache line of a panel. */
+    private static final int BAND = Matrix.ALIGNMENT / Integer.BYTES;
+
+    private static final int PANEL_ROW_BYTES = RUN * Integer.BYTES;
+    private static final Scratch PADDED = new Scratch();
+    private static final Scratch WORDS = new Scratch();
+
+    private final long from;
+    private final long stride;
+    private final Packed packed;
+    private final Quantizer quantizer;
+
+    IntegerPacking(Matrix source, Packed packed) {
+        this.from = Raw.address(source);
+        this.stride = Raw.strideBytes(source);
+        this.packed = packed;
+        this.quantizer = new Quantizer(packed.quantization());
+    }
+
+    void left(boolean transpose) {
+        if (transpose) {
+            leftFromColumns();
+            return;
+        }
+        for (int row = 0; row < packed.outer(); row++) {
+            for (int term = 0; term < packed.inner(); term += SEGMENT) {
+                IntegerBlock block = IntegerBlock.left(packed, term);
+                quantizer.row(paddedRow(row, term), block.integers(row), block, row);
+            }
+        }
+    }
+
+    private void leftFromColumns() {
+        long words = WORDS.take(IntegerBlock.bytes(COLS, SEGMENT)).address();
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
+            IntegerBlock block = IntegerBlock.left(packed, term);
+            for (int first = 0; first < packed.outer(); first += COLS) {
+                int lines = Math.min(COLS, packed.outer() - first);
+                IntegerBlock panels = new IntegerBlock(words, padded(lines), block.depth());
+                columns(term, first, panels);
+                for (int line = 0; line < lines; line += RUN) {
+                    long to = block.integers(first + line);
+                    int width = Math.min(RUN, lines - line);
+                    Transposes.copy(
+                            panels.integers(line), PANEL_ROW_BYTES, block.depth() / 4, width, to, block.depth(), 0);
+                }
+                Raw.copy(panels.scale(0), block.scale(first), (long) lines * Float.BYTES);
+                Raw.copy(panels.norm(0), block.norm(first), (long) lines * Float.BYTES);
+            }
+        }
+    }
+
+    void right(boolean transpose) {
+        for (int first = 0; transpose && first < packed.outer(); first += BAND) {
+            rightFromRows(first, Math.min(BAND, packed.outer() - first));
+        }
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
+            for (int first = 0; first < packed.outer(); first += COLS) {
+                IntegerBlock block = IntegerBlock.right(packed, term, first);
+                if (!transpose) {
+                    columns(term, first, block);
+                }
+                summarize(block, depthAt(term), Math.min(COLS, packed.outer() - first));
+            }
+        }
+    }
+
+    private void rightFromRows(int first, int lines) {
+        long lineBytes = padded(packed.inner()) + Matrix.ALIGNMENT;
+        long words = WORDS.take(BAND * lineBytes).address();
+        for (int line = 0; line < lines; line++) {
+            for (int term = 0; term < packed.inner(); term += SEGMENT) {
+                IntegerBlock block = IntegerBlock.right(packed, term, first);
+                quantizer.row(
+                        paddedRow(first + line, term), words + line * lineBytes + term, block, first % COLS + line);
+            }
+        }
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
+            IntegerBlock block = IntegerBlock.right(packed, term, first);
+            long to = block.integers(first % COLS / RUN * RUN) + (long) (first % RUN) * Integer.BYTES;
+            Transposes.copy(words + term, lineBytes, BAND, block.depth() / 4, to, PANEL_ROW_BYTES, 0);
+        }
+    }
+
+    /** Returns the address of a segment of a source row, with zeros after it up to a whole run. */
+    private long paddedRow(int row, int term) {
+        long source = from + row * stride + (long) term * Float.BYTES;
+        int depth = depthAt(term);
+        return depth % RUN == 0 ? source : paddedCopy(source, 1, 1, depth);
+    }
+
+    private void columns(int term, int first, IntegerBlock block) {
+        long source = from + term * stride + (long) first * Float.BYTES;
+        int cols = Math.min(COLS, packed.outer() - first);
+        if (cols == block.lines() && depthAt(term) == block.depth()) {
+            quantizer.columns(source, stride, block);
+        } else {
+            long copy = paddedCopy(source, depthAt(term), block.depth(), cols);
+            quantizer.columns(copy, (long) block.lines() * Float.BYTES, block);
+        }
+    }
+
+    private long paddedCopy(long source, int rows, int paddedRows, int cols) {
+        long rowBytes = (long) padded(cols) * Float.BYTES;
+        long copy = PADDED.take(paddedRows * rowBytes).address();
+        for (int row = 0; row < rows; row++) {
+            Raw.fillVectors(copy + (row + 1) * rowBytes - PANEL_ROW_BYTES, PANEL_ROW_BYTES, 0);
+            Raw.copy(source + row * stride, copy + row * rowBytes, (long) cols * Float.BYTES);
+        }
+        Raw.fillVectors(copy + rows * rowBytes, (paddedRows - rows) * rowBytes, 0);
+        return copy;
+    }
+
+    private int depthAt(int term) {
+        return Math.min(SEGMENT, packed.inner() - term);
+    }
+
+    private static void summarize(IntegerBlock block, int depth, int cols) {
+        double squares = 0;
+        float largest = 0;
+        for (int col = 0; col < cols; col++) {
+            float norm = Raw.getFloat(block.norm(col));
+            if (!Float.isNaN(norm)) {
+                squares += (double) norm * norm;
+                largest = Math.max(largest, norm);
+            }
+        }
+        Raw.setFloat(block.rootMeanSquare(), (float) Math.sqrt(squares / depth / cols));
+        Raw.setFloat(block.largestNorm(), largest);
+        // Rubbish might be subnormal, which is slow to multiply.
+        for (int col = cols; col < block.lines(); col++) {
+            Raw.setFloat(block.scale(col), 0);
+        }
+    }
+}
