@@ -10,7 +10,8 @@ import dev.weft.tensor.Matrix;
  * <p>The integers come first, four to a word: word {@code w} of each run of 64 terms holds its terms {@code w}, {@code w + 16}, {@code w + 32}
  * and {@code w + 48}. A sum of integers does not depend on their order, and this one needs no shuffles. A left block has all rows, one after
  * another. A right block has at most {@link #COLS} columns, in panels of {@link #RUN}, each of which has its columns' first words, then their
- * second ones, and so on. Then come each line's scale, norm and shift. The layout is the same on every machine.
+ * second ones, and so on. Then come each line's scale, norm and shift. Sizes are the same on every machine, but
+ * {@link SegmentSums} may rearrange the words within a panel.
  *
  * @param lines with padding, which holds anything
  * @param depth the terms, padded with zeros to whole runs

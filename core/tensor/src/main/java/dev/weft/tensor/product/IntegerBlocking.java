@@ -35,18 +35,16 @@ final class IntegerBlocking {
             Packed left, Span rows, Packed right, Span cols, Matrix result, int floatsPerSum, Adder adder) {
         Raw.address(result);
         long sums = SUMS.take((long) ROWS * COLS * Integer.BYTES).address();
-        int blocks = Math.max(1, Math.ceilDiv(rows.length(), ROWS));
-        int height = Math.ceilDiv(rows.length(), blocks * Products.ROW_ALIGN) * Products.ROW_ALIGN;
         for (int col = cols.from(), end; col < cols.to(); col = end) {
             end = Math.min(cols.to(), (col / COLS + 1) * COLS);
             Span tileCols = new Span((col - cols.from()) * floatsPerSum, (end - cols.from()) * floatsPerSum);
-            for (int row = rows.from(); row < rows.to(); row += height) {
-                Span tileRows = new Span(row, Math.min(rows.to(), row + height)).shift(-rows.from());
+            for (int row = rows.from(); row < rows.to(); row += ROWS) {
+                Span tileRows = new Span(row, Math.min(rows.to(), row + ROWS)).shift(-rows.from());
                 Matrix tile = result.window(new Rect(tileRows, tileCols));
                 for (int term = 0; term < left.inner(); term += SEGMENT) {
                     IntegerBlock a = IntegerBlock.left(left, term);
                     IntegerBlock b = IntegerBlock.right(right, term, col);
-                    FloatSegmentSums.compute(
+                    SegmentSums.compute(
                             a.integers(row),
                             b.integers(col % COLS),
                             tile.rows(),

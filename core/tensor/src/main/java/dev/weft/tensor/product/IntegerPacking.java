@@ -73,6 +73,7 @@ final class IntegerPacking {
                 if (!transpose) {
                     columns(term, first, block);
                 }
+                SegmentSums.prepare(block);
                 summarize(block, depthAt(term), Math.min(COLS, packed.outer() - first));
             }
         }

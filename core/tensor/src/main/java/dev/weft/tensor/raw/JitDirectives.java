@@ -19,6 +19,8 @@ import javax.management.ObjectName;
  * spend seconds on them first. They are only ever of use inlined, which they still are.
  *
  * <p>A kernel that is inlined into its callers is compiled over and over, and may exceed C2's limits on inlining there.
+ *
+ * <p>A method whose name begins with {@code loop} is taken for such a kernel.
  */
 final class JitDirectives {
     private static final String NEVER_INLINED = """
@@ -33,13 +35,13 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/IntegerBlocks.*",
              "-dev/weft/tensor/wire/SumRows.*Floats",
              "-dev/weft/tensor/product/Packing.copy*",
-             "-dev/weft/tensor/product/*.loop*",
+             "-dev/weft/tensor/*.loop*",
              "-dev/weft/tensor/product/NonZeroTerms.markNonZeros",
              "-dev/weft/tensor/fold/Folds.*Row",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/product/Generated*.*",
-                      "dev/weft/tensor/product/*.loop*",
+                      "dev/weft/tensor/*.loop*",
                       "dev/weft/tensor/elementwise/Transcendentals.*",
                       "dev/weft/tensor/elementwise/RandomStrips.*",
                       "dev/weft/tensor/fold/Fingerprint.ofRow",

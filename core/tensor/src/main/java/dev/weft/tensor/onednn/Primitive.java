@@ -1,0 +1,90 @@
+package dev.weft.tensor.onednn;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The library's code for one shape of product. Any number of threads may run it. It lasts as long as the process. */
+final class Primitive {
+    // These are from dnnl_types.h.
+    private static final int QUERY_NAME = 8;
+    private static final int QUERY_SOURCE = 129;
+    private static final int QUERY_WEIGHTS = 131;
+    private static final int QUERY_TARGET = 133;
+    private static final int QUERY_SCRATCH = 136;
+    private static final long ARGUMENT_SOURCE = 1;
+    private static final long ARGUMENT_TARGET = 17;
+    private static final long ARGUMENT_WEIGHTS = 33;
+    private static final long ARGUMENT_SCRATCH = 80;
+    private static final int ARGUMENTS = 4;
+    private static final int STREAM_IN_ORDER = 1;
+    private static final long ALLOCATE = -1;
+
+    /** The handles that one thread needs for one run. There are as many as have ever run at once. */
+    private record Call(long stream, long left, long right, long sums, long arguments) {}
+
+    private final Library library;
+    private final long engine;
+    private final long primitive;
+    private final long description;
+    private final Deque<Call> idle = new ArrayDeque<>();
+
+    Primitive(Library library, long engine, long primitive) {
+        this.library = library;
+        this.engine = engine;
+        this.primitive = primitive;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment answer = arena.allocate(JAVA_LONG);
+            library.run("dnnl_primitive_get_primitive_desc", primitive, answer.address());
+            description = answer.get(JAVA_LONG, 0);
+        }
+    }
+
+    /** The name of the code, such as {@code brg_matmul:avx512_core_vnni}. */
+    String implementation() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment answer = arena.allocate(JAVA_LONG);
+            library.run("dnnl_primitive_desc_query", description, QUERY_NAME, 0, answer.address());
+            return Library.text(answer.get(JAVA_LONG, 0));
+        }
+    }
+
+    void run(long left, long right, long sums) {
+        Call call = borrow();
+        library.point(call.left, left);
+        library.point(call.right, right);
+        library.point(call.sums, sums);
+        library.execute(primitive, call.stream, ARGUMENTS, call.arguments);
+        synchronized (this) {
+            idle.push(call);
+        }
+    }
+
+    private synchronized Call borrow() {
+        return idle.isEmpty() ? newCall() : idle.pop();
+    }
+
+    private Call newCall() {
+        long left = memory(QUERY_SOURCE, 0);
+        long right = memory(QUERY_WEIGHTS, 0);
+        long sums = memory(QUERY_TARGET, 0);
+        long scratch = memory(QUERY_SCRATCH, ALLOCATE);
+        long[] pairs = {ARGUMENT_SOURCE, left, ARGUMENT_WEIGHTS, right, ARGUMENT_TARGET, sums, ARGUMENT_SCRATCH, scratch
+        };
+        long stream = library.create("dnnl_stream_create", engine, STREAM_IN_ORDER);
+        return new Call(
+                stream,
+                left,
+                right,
+                sums,
+                Arena.global().allocateFrom(JAVA_LONG, pairs).address());
+    }
+
+    private long memory(int query, long data) {
+        long shape = library.get("dnnl_primitive_desc_query_md", description, query, 0);
+        return library.create("dnnl_memory_create", shape, engine, data);
+    }
+}
