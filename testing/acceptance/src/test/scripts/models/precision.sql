@@ -52,7 +52,7 @@ SELECT w.fingerprint = s.fingerprint AS same_on_any_layout FROM wide.versions w 
 > true
 
 ALTER MODEL exact SET (precision = 'half');
-> ERROR: Option 'precision' must be one of 'float32', 'mixed'
+> ERROR: Option 'precision' must be one of 'float32', 'mixed', 'int8'
 
 DROP MODEL exact;
 DROP MODEL rounded;

@@ -70,7 +70,7 @@ final class MixedPrecision implements Program {
         return exact.heapBytes();
     }
 
-    private static Step rounded(Step step) {
+    static Step rounded(Step step) {
         List<Operator> operators = step.operators();
         BitSet narrowed = operandsOfProducts(operators);
         BitSet streams = skipping(operators);
@@ -185,12 +185,6 @@ final class MixedPrecision implements Program {
         for (long segments = BFLOAT16_SEGMENTS_MAX; segments * Summation.SEGMENT < longestChain; segments *= 4) {
             bits++;
         }
-        return new Operator.Product(
-                product.shape(),
-                product.left(),
-                product.transposeLeft(),
-                product.right(),
-                product.transposeRight(),
-                new Summation(bits, meeting));
+        return product.with(new Summation(bits, meeting));
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.language;
 
 import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Summation;
 import java.util.List;
 
@@ -36,17 +37,34 @@ public sealed interface Operator {
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused
-     * multiply-adds over the whole inner index, ascending, from +0, unless its summation rounds it on the way or parts it in two.
+     * multiply-adds over the whole inner index, ascending, from +0, unless its summation says otherwise.
      */
     record Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight, Summation summation)
             implements Operator {
         public Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight) {
             this(shape, left, transposeLeft, right, transposeRight, Summation.FLOAT32);
         }
+
+        public Product with(Summation other) {
+            return new Product(shape, left, transposeLeft, right, transposeRight, other);
+        }
+
+        @Override
+        public Alignment alignment() {
+            return new Alignment(1, summation.columnAlignment(), summation.termAlignment());
+        }
     }
 
     /** A join on block position. An input with one row or one column is repeated along that axis. */
-    record Apply(Shape shape, Formula formula, List<Integer> inputs, List<Scalar> parameters) implements Operator {}
+    record Apply(Shape shape, Formula formula, List<Integer> inputs, List<Scalar> parameters) implements Operator {
+        /** Only a formula's last function may round to integers. */
+        @Override
+        public Alignment alignment() {
+            return formula instanceof Formula.Unary last && last.function().quantization() != Quantization.NONE
+                    ? new Alignment(1, Quantization.SEGMENT, 1)
+                    : Alignment.NONE;
+        }
+    }
 
     /** An aggregation that leaves one row (over {@code ROWS}) or one column (over {@code COLS}). */
     record Reduce(Shape shape, Fold fold, Axis over, int input) implements Operator {}

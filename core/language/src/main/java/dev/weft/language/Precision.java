@@ -1,12 +1,18 @@
 package dev.weft.language;
 
-/** How many bits a training step keeps of the values that flow with the batch. */
+/** How many bits a step keeps of the values that flow with the batch. */
 public enum Precision {
     FLOAT32,
     /** Activations, errors and their partial sums are rounded to about 16 bits, as {@link MixedPrecision} defines. */
-    MIXED;
+    MIXED,
+    /** Besides that, wide layers multiply 8-bit integers, as {@link Int8Precision} defines. */
+    INT8;
 
     public Program applyTo(Program program) {
-        return this == MIXED ? new MixedPrecision(program) : program;
+        return switch (this) {
+            case FLOAT32 -> program;
+            case MIXED -> new MixedPrecision(program);
+            case INT8 -> new Int8Precision(program);
+        };
     }
 }

@@ -72,7 +72,23 @@ public sealed interface Formula {
         /** The derivative of GELU. */
         GELU_SLOPE,
         /** The nearest bfloat16, with ties to even. A value too small for one stays as it is, so that none becomes zero. */
-        BFLOAT16
+        BFLOAT16,
+        /**
+         * The value as a product's left operand has it. This function and the next two look at neighbours: each segment of a row shares a
+         * scale. A segment that has no scale, because of a NaN or a huge value, stays as it is.
+         */
+        INT8_SIGNED,
+        INT8_UNSIGNED,
+        /** Like {@link #INT8_UNSIGNED}, but what is above zero stays so. The result therefore opens the same gates. */
+        INT8_RECTIFIED;
+
+        public Quantization quantization() {
+            return switch (this) {
+                case INT8_SIGNED -> Quantization.SIGNED;
+                case INT8_UNSIGNED, INT8_RECTIFIED -> Quantization.UNSIGNED;
+                default -> Quantization.NONE;
+            };
+        }
     }
 
     enum BinaryFunction {

@@ -222,6 +222,7 @@ final class ElementwiseTest {
             case STEP -> x > 0 ? 1 : 0;
             case SIGMOID -> 1 / (1 + StrictMath.exp(-x));
             case TANH -> StrictMath.tanh(x);
+            case INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED -> throw new AssertionError("it needs the whole segment");
             case BFLOAT16 ->
                 Math.abs(x) < Float.MIN_NORMAL
                         ? x

@@ -72,7 +72,7 @@ final class SameBitsTest {
             Matrix z = Matrix.zeros(ROWS, COLS);
             Products.multiply(x, false, square, true, z, false);
             long digest = Fingerprint.of(z, 0, 0, 0);
-            for (UnaryFunction function : EnumSet.complementOf(EnumSet.of(UnaryFunction.BFLOAT16))) {
+            for (UnaryFunction function : EnumSet.range(UnaryFunction.NEGATE, UnaryFunction.GELU_SLOPE)) {
                 digest = Fingerprint.of(apply(new Formula.Unary(function, new Formula.Input(0)), x), digest, 0, 0);
             }
             Matrix sums = Matrix.zeros(ROWS, COLS);

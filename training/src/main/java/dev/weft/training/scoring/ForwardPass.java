@@ -194,7 +194,7 @@ final class ForwardPass {
             case Operator.Product product
             when stored(product).isPresent() -> {
                 Stored right = stored(product).orElseThrow();
-                weights.multiply(values[product.left()], right.slot(), right.transposed(), out);
+                weights.multiply(values[product.left()], right.slot(), right.transposed(), product.summation(), out);
             }
             default -> computed[position].compute(iteration, input -> values[input], out);
         }

@@ -1,11 +1,12 @@
 package dev.weft.training.scoring;
 
 import dev.weft.cluster.base.Clock;
-import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
 import dev.weft.training.version.StoredTile;
@@ -27,7 +28,7 @@ final class PanelCache {
     private static final int SIDE = 1024;
     private static final Duration IN_RECENT_USE = Duration.ofSeconds(5);
 
-    private record Key(FileRef file, long offset, Rect rect, boolean transposed) {}
+    private record Key(List<StoredTile> tiles, Rect rect, boolean transposed, Quantization quantization) {}
 
     private static final class Panel {
         final Arena arena;
@@ -57,7 +58,7 @@ final class PanelCache {
         return budgetBytes;
     }
 
-    /** Continues {@code sums} with {@code left} times the tile or its transpose. Both are as wide as the tile's side. */
+    /** Continues {@code sums} with {@code left} times a part of the weights. Both are as wide as that part's sides. */
     void multiply(Matrix left, RightOperand rightOperand, Matrix sums) {
         Span rows = Span.of(left.rows());
         for (Span inner : cut(rightOperand.inner())) {
@@ -65,7 +66,12 @@ final class PanelCache {
                 Matrix slice = left.window(
                         new Rect(rows, inner.shift(-rightOperand.inner().from())));
                 Packed packedLeft = Products.packLeft(
-                        slice, false, arena.allocate(Products.leftBytes(slice.rows(), slice.cols()), Matrix.ALIGNMENT));
+                        slice,
+                        false,
+                        false,
+                        rightOperand.left(),
+                        arena.allocate(
+                                Products.leftBytes(slice.rows(), slice.cols(), rightOperand.left()), Matrix.ALIGNMENT));
                 for (Span outer : cut(rightOperand.outer())) {
                     ScoringThrottle.awaitTurn();
                     Rect rect = rightOperand.transposed() ? new Rect(outer, inner) : new Rect(inner, outer);
@@ -81,44 +87,46 @@ final class PanelCache {
     }
 
     private void multiply(Packed left, RightOperand rightOperand, Rect rect, Matrix sums) {
-        StoredTile tile = rightOperand.tile();
-        Key key = new Key(tile.file(), tile.offset(), rect, rightOperand.transposed());
-        long bytes = Products.rightBytes(left.inner(), sums.cols());
+        Summation summation = rightOperand.summation();
+        Key key = new Key(rightOperand.tilesOf(rect), rect, rightOperand.transposed(), summation.right());
+        int firstTerm = (key.transposed() ? rect.cols() : rect.rows()).from();
+        long bytes = Products.rightBytes(left.inner(), sums.cols(), key.quantization());
         Panel panel = acquire(key);
         if (panel == null && reserve(bytes)) {
-            panel = loadAndKeep(key, tile, bytes);
+            panel = loadAndKeep(key, bytes);
         }
         Span rows = Span.of(sums.rows());
         if (panel == null) {
             try (Arena arena = Arena.ofConfined()) {
-                Products.multiply(left, rows, load(key, tile, bytes, arena), Span.of(sums.cols()), sums, true);
+                Products.multiply(
+                        left, rows, load(key, bytes, arena), Span.of(sums.cols()), sums, true, summation, firstTerm);
             }
             return;
         }
         try {
-            Products.multiply(left, rows, panel.packed, Span.of(sums.cols()), sums, true);
+            Products.multiply(left, rows, panel.packed, Span.of(sums.cols()), sums, true, summation, firstTerm);
         } finally {
             release(panel);
         }
     }
 
-    private Panel loadAndKeep(Key key, StoredTile tile, long bytes) {
+    private Panel loadAndKeep(Key key, long bytes) {
         Arena arena = Arena.ofShared();
         try {
-            return keep(key, new Panel(arena, load(key, tile, bytes, arena)));
+            return keep(key, new Panel(arena, load(key, bytes, arena)));
         } catch (RuntimeException e) {
             free(arena, bytes);
             throw e;
         }
     }
 
-    private Packed load(Key key, StoredTile tile, long bytes, Arena arena) {
+    private Packed load(Key key, long bytes, Arena arena) {
         try (Arena temporary = Arena.ofConfined()) {
             Matrix weights = Matrix.allocate(
                     temporary, key.rect().rows().length(), key.rect().cols().length());
-            tile.read(store, key.rect(), weights);
-            return Products.skippingZeros(
-                    Products.packRight(weights, key.transposed(), arena.allocate(bytes, Matrix.ALIGNMENT)));
+            key.tiles().forEach(tile -> tile.read(store, key.rect(), weights));
+            return Products.skippingZeros(Products.packRight(
+                    weights, key.transposed(), false, key.quantization(), arena.allocate(bytes, Matrix.ALIGNMENT)));
         }
     }
 

@@ -5,9 +5,10 @@ import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
+import dev.weft.training.version.StoredTile;
 import dev.weft.training.version.VersionManifest;
 import java.lang.foreign.MemorySegment;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,19 +48,14 @@ record VersionWeights(
     }
 
     /** @param product all zeros */
-    void multiply(Matrix left, Slot slot, boolean transposed, Matrix product) {
-        List<RightOperand> factors = contents.tilesOf(slot).stream()
-                .map(tile -> new RightOperand(tile, transposed))
-                .sorted(Comparator.comparingInt(
-                        rightOperand -> rightOperand.inner().from()))
-                .toList();
-        long elements = factors.stream()
-                .mapToLong(rightOperand -> rightOperand.tile().rect().elements())
-                .sum();
+    void multiply(Matrix left, Slot slot, boolean transposed, Summation summation, Matrix product) {
+        List<StoredTile> tiles = contents.tilesOf(slot);
+        long elements = tiles.stream().mapToLong(tile -> tile.rect().elements()).sum();
         if (elements != (long) left.cols() * product.cols()) {
             throw new IllegalStateException(
                     "This version's %s does not have the shape that the program gives it".formatted(slot));
         }
+        List<RightOperand> factors = RightOperand.allOf(tiles, transposed, left.cols(), summation);
         if (holders.isPresent() && elements * Float.BYTES >= VISITED_BYTES_MIN) {
             holders.get().multiply(left, factors, product);
             return;

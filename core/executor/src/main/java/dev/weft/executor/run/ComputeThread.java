@@ -213,11 +213,13 @@ final class ComputeThread {
         Matrix matrix = read(frameExecution, source);
         int rows = pack.transpose() ? matrix.cols() : matrix.rows();
         int cols = pack.transpose() ? matrix.rows() : matrix.cols();
-        MemoryPool.Block block =
-                pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
+        MemoryPool.Block block = pool.allocate(
+                pack.left()
+                        ? Products.leftBytes(rows, cols, pack.quantization())
+                        : Products.rightBytes(rows, cols, pack.quantization()));
         Packed packed = pack.left()
-                ? Products.packLeft(matrix, pack.transpose(), pack.reversed(), block.memory())
-                : Products.packRight(matrix, pack.transpose(), pack.reversed(), block.memory());
+                ? Products.packLeft(matrix, pack.transpose(), pack.reversed(), pack.quantization(), block.memory())
+                : Products.packRight(matrix, pack.transpose(), pack.reversed(), pack.quantization(), block.memory());
         frameExecution.setPacked(target, block, skipsZeros && !pack.left() ? Products.skippingZeros(packed) : packed);
     }
 

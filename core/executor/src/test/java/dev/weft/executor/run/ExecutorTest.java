@@ -114,6 +114,7 @@ final class ExecutorTest {
         check(program, random);
         if (stream >= Summation.SEGMENT) {
             check(Precision.MIXED.applyTo(program), random);
+            check(Precision.INT8.applyTo(program), random);
         }
     }
 
@@ -392,6 +393,31 @@ final class ExecutorTest {
                         && product.summation().meeting() < hidden.get(1))
                 .hasSize(2);
         check(program, random);
+    }
+
+    /** Widths and batches end inside a segment, and the layouts ask for blocks and micro-batches that would cut one. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void integerProductsOnAnyLayoutGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 3_497_861L);
+        int stream = pick(random, 256, 300, 530);
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                List.of(stream, pick(random, 128, 257, 600), stream),
+                pick(random, Activation.RELU, pick(random, Activation.values())),
+                pick(random, 0.0, 0.2),
+                false,
+                new NetworkDesign(pick(random, 0, 2), pick(random, Normalization.values()), InitialWeights.AUTO, 0),
+                Optimization.of(pick(random, Optimizer.SGD, Optimizer.ADAM), 0));
+        Program exact = bind(
+                StandardNetwork.text(options), pick(random, 5, 130, 530), pick(random, 13, 270), pick(random, 10, 140));
+        Program program = Precision.INT8.applyTo(exact);
+
+        assertThat(program.step(1).operators())
+                .anyMatch(operator -> operator instanceof Operator.Product product
+                        && product.summation().quantizes());
+        check(program, random);
+        check(Precision.INT8.applyTo(new RandomProgram(random).bind()), random);
     }
 
     @Test

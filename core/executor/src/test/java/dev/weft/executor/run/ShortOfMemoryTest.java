@@ -106,6 +106,23 @@ final class ShortOfMemoryTest {
         checkAnyThrift(Precision.MIXED.applyTo(program), random);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void soDoTheyForIntegerProductsWhichAlsoKeepToTheirBudget(int seed) throws IOException {
+        Random random = new Random(seed * 3_497_861L);
+        var options = new Options(
+                Task.CLASSIFICATION,
+                List.of(300, 530, 257),
+                pick(random, Activation.values()),
+                pick(random, Optimizer.SGD, Optimizer.ADAM),
+                0,
+                pick(random, 0.0, 0.2),
+                false);
+        Program program = Precision.INT8.applyTo(bind(StandardNetwork.text(options), pick(random, 70, 600), 130, 3));
+        checkAnyThrift(program, random);
+        checkAnyAcceptedBudget(program, random);
+    }
+
     private static void checkAnyThrift(Program program, Random random) throws IOException {
         int nodes = pick(random, 1, 2, 3, 4, 7);
         Layout layout = Planner.plan(program, anyGeometry(random, nodes), machines(nodes, 1L << 30), LinkCosts.LOOPBACK)
@@ -127,7 +144,10 @@ final class ShortOfMemoryTest {
     @MethodSource("seeds")
     void whatThePlannerAcceptsRunsWithinItsBudget(int seed) throws IOException {
         Random random = new Random(seed * 104_729L);
-        Program program = anyProgram(random);
+        checkAnyAcceptedBudget(anyProgram(random), random);
+    }
+
+    private void checkAnyAcceptedBudget(Program program, Random random) throws IOException {
         int nodes = pick(random, 1, 2, 3, 4, 7);
         int threads = pick(random, 1, 3);
         Geometry geometry = anyGeometry(random, nodes);

@@ -46,6 +46,11 @@ public final class ProgramCompiler {
                 text -> unroll(text, signature).printAsJoins(text));
     }
 
+    /** A comment on a {@link #derived} program, which says how 8-bit precision rounds its tables. */
+    public static String roundingNotes(String derivedText, Signature signature) {
+        return unroll(ProgramParser.parse(derivedText), signature).roundingNotes();
+    }
+
     /**
      * The families of state that a program's optimizer keeps. Other state may have names like theirs. Without MINIMIZE they are the
      * moments of the standard network's tables, as the first release wrote them out.

@@ -61,7 +61,7 @@ record DerivativeRules(MatrixAlgebra algebra) {
     private List<Rule> unary(UnaryFunction function, MatrixNode x, MatrixNode result) {
         UnaryOperator<MatrixNode> backward = switch (function) {
             case SIGN, STEP -> null;
-            case BFLOAT16 -> g -> g;
+            case BFLOAT16, INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED -> g -> g;
             case NEGATE -> this::negated;
             case ABS -> g -> chain(g, algebra.unary(UnaryFunction.SIGN, small(x)));
             case SQRT -> g -> algebra.over(g, algebra.times(algebra.number(2), small(result)));

@@ -11,6 +11,7 @@ import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.language.syntax.TextPosition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Takes the matrices that have an axis over all keys out of a program's steps. In the text they are matrices like any
@@ -140,20 +142,7 @@ final class KeyedLowering {
             return step;
         }
         OperatorGraph graph = new OperatorGraph();
-        int[] ids = new int[step.operators().size()];
-        for (int id = 0; id < ids.length; id++) {
-            Operator operator = step.operators().get(id);
-            if (operator instanceof Operator.Product product
-                    && !product.transposeLeft()
-                    && isSparseInput(step.operators().get(product.left()))) {
-                Slot slot = ((Operator.Read) step.operators().get(product.right())).slot();
-                int input = inputOf(step.operators().get(product.left()));
-                ids[id] = graph.add(new Operator.Lookup(
-                        product.shape(), input, slot, inputs.keys().get(input).perExample()));
-            } else if (!spansKeys(operator)) {
-                ids[id] = graph.add(OperatorGraph.rewired(operator, input -> ids[input]));
-            }
-        }
+        int[] ids = addWithLookups(step.operators(), graph);
         SequencedMap<Slot, Integer> state = new LinkedHashMap<>(step.state());
         state.keySet().removeAll(keyedState(step).keySet());
         List<KeyedUpdate> updates =
@@ -171,6 +160,36 @@ final class KeyedLowering {
                 Collections.unmodifiableSequencedMap(state),
                 step.result().stream().map(moved).findFirst(),
                 updates.stream().map(update -> rewired(update, moved)).toList());
+    }
+
+    /** The position of each operator of a graph in a step that was split from it. One that the step lacks gets a position beyond its end. */
+    int[] positionsIn(Step step, OperatorGraph whole) {
+        OperatorGraph graph = new OperatorGraph();
+        step.operators().forEach(graph::add);
+        List<Operator> operators =
+                IntStream.range(0, whole.size()).mapToObj(whole::get).toList();
+        int[] ids = addWithLookups(operators, graph);
+        Arrays.setAll(ids, id -> spansKeys(operators.get(id)) ? Integer.MAX_VALUE : ids[id]);
+        return ids;
+    }
+
+    /** Adds the operators that do not span all keys to a graph, and returns their positions there. */
+    private int[] addWithLookups(List<Operator> operators, OperatorGraph graph) {
+        int[] ids = new int[operators.size()];
+        for (int id = 0; id < ids.length; id++) {
+            Operator operator = operators.get(id);
+            if (operator instanceof Operator.Product product
+                    && !product.transposeLeft()
+                    && isSparseInput(operators.get(product.left()))
+                    && operators.get(product.right()) instanceof Operator.Read(var _, var slot)) {
+                int input = inputOf(operators.get(product.left()));
+                ids[id] = graph.add(new Operator.Lookup(
+                        product.shape(), input, slot, inputs.keys().get(input).perExample()));
+            } else if (!spansKeys(operator)) {
+                ids[id] = graph.add(OperatorGraph.rewired(operator, input -> ids[input]));
+            }
+        }
+        return ids;
     }
 
     static boolean spansKeys(Operator operator) {

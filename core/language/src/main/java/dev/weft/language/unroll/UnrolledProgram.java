@@ -5,6 +5,7 @@ import dev.weft.language.Operator;
 import dev.weft.language.OperatorGraph;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
+import dev.weft.language.RoundingNotes;
 import dev.weft.language.Shape;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
@@ -158,6 +159,19 @@ public final class UnrolledProgram implements Program {
                 .forEach(iterationRange ->
                         derived.add(iterationRange, lowerTraining(iterationRange, new UnrollBudget())));
         return derived.text();
+    }
+
+    /** Says which tables 8-bit precision rounds, once all iterations are alike. */
+    public synchronized String roundingNotes() {
+        IterationRange range = iterationRanges.rangeOf(steadyFrom());
+        OperatorLowering lowering = training.get(range);
+        Step step = step(steadyFrom());
+        int[] positions = keyedLowering.positionsIn(step, lowering.matrices().graph());
+        SortedMap<Integer, Slot> tables = new TreeMap<>();
+        for (TemplateInstance table : range.instances()) {
+            tables.putIfAbsent(positions[lowering.valueOf(table.member()).operator()], table.member());
+        }
+        return RoundingNotes.of(step, tables.subMap(0, step.operators().size()));
     }
 
     private OperatorLowering lowerTraining(IterationRange iterationRange, UnrollBudget budget) {

@@ -189,7 +189,7 @@ final class StandardNetworkTest {
     /** The stream is wide enough to be rounded, so the printed program must have the same points of rounding. */
     @ParameterizedTest
     @CsvSource({"NONE, RELU, 0", "LAYER, RELU, 0", "LAYER, RELU, 0.2", "RMS, RELU, 0", "RMS, GELU, 0.2"})
-    void aMixedResidualNetworkPrintsAsJoinsThatTrainToTheSameBits(
+    void aRoundedResidualNetworkPrintsAsJoinsThatTrainToTheSameBits(
             NetworkDesign.Normalization normalization, Activation activation, double dropout) {
         Options options = new Options(
                 Task.CLASSIFICATION,
@@ -201,10 +201,12 @@ final class StandardNetworkTest {
                 ProgramCompiler.PLAIN_DESCENT);
         String derived = ProgramCompiler.derived(
                 StandardNetwork.forwardPass(options), signature(ROWS, 0.05), options.optimization());
-        assertSameBits(
-                options,
-                Precision.MIXED.applyTo(bind(options, ROWS, 0.05)),
-                Precision.MIXED.applyTo(ProgramCompiler.bind(derived, signature(ROWS, 0.05))));
+        for (Precision precision : List.of(Precision.MIXED, Precision.INT8)) {
+            assertSameBits(
+                    options,
+                    precision.applyTo(bind(options, ROWS, 0.05)),
+                    precision.applyTo(ProgramCompiler.bind(derived, signature(ROWS, 0.05))));
+        }
     }
 
     private static void assertSameBits(Options options, Program program, String other) {

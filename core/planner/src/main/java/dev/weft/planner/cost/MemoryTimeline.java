@@ -136,8 +136,8 @@ final class MemoryTimeline {
         int width = pack.transpose() ? slice : cols;
         return Math.ceilDiv(held, slice)
                 * (pack.left()
-                        ? Packed.bytesAtMost(Packed.Side.LEFT, height, width)
-                        : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
+                        ? Packed.bytesAtMost(Packed.Side.LEFT, height, width, pack.quantization())
+                        : Packed.bytesAtMost(Packed.Side.RIGHT, width, height, pack.quantization()));
     }
 
     long bytesOfLargestTask() {

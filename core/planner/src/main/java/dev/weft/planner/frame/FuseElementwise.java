@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.language.Alignment;
 import dev.weft.language.Operator;
 import java.util.BitSet;
 
@@ -28,6 +29,7 @@ final class FuseElementwise {
                 if (result instanceof Operator.Apply consumer
                         && !shared.get(input)
                         && builder.get(input) instanceof Operator.Apply producer
+                        && producer.alignment().equals(Alignment.NONE)
                         && producer.shape().equals(consumer.shape())) {
                     Operator.Apply fused = FormulaBuilder.inline(consumer, input, producer);
                     if (FormulaBuilder.size(fused.formula()) <= FORMULA_SIZE_MAX

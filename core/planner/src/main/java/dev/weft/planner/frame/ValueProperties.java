@@ -60,7 +60,8 @@ public final class ValueProperties {
             case RELU -> new Form(true, true, x.bits);
             case STEP -> new Form(true, true, Summation.BFLOAT16_BITS);
             case SIGN -> new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
-            case BFLOAT16 -> new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
+            case BFLOAT16, INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED ->
+                new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
             case ABS -> new Form(true, x.sparse, x.bits);
             case SQRT, TANH -> new Form(x.nonNegative, x.sparse, Summation.FLOAT32_BITS);
             case EXP, SIGMOID -> new Form(true, false, Summation.FLOAT32_BITS);
@@ -120,7 +121,7 @@ public final class ValueProperties {
             case Formula.Input(int index) -> OptionalInt.of(owner.inputs().get(index));
             case Formula.Unary(var function, var operand) ->
                 switch (function) {
-                    case RELU, STEP, SIGN, BFLOAT16 -> positiveOnlyWith(owner, operand);
+                    case RELU, STEP, SIGN, BFLOAT16, INT8_RECTIFIED -> positiveOnlyWith(owner, operand);
                     default -> OptionalInt.empty();
                 };
             default -> OptionalInt.empty();

@@ -316,8 +316,16 @@ final class TaskGenerator {
             when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
             case Operator.Product product -> {
                 boolean reversed = product.summation().descends(piece.inner());
-                var left = new Work.Pack(true, product.transposeLeft(), reversed);
-                var right = new Work.Pack(false, product.transposeRight(), reversed);
+                var left = new Work.Pack(
+                        true,
+                        product.transposeLeft(),
+                        reversed,
+                        product.summation().left());
+                var right = new Work.Pack(
+                        false,
+                        product.transposeRight(),
+                        reversed,
+                        product.summation().right());
                 reads.set(0, tasks.packed(node, reads.get(0), left, granularity));
                 reads.set(1, tasks.packed(node, reads.get(1), right, granularity));
                 yield new Work.Multiply(piece.inner(), product.summation(), continues);

@@ -43,6 +43,7 @@ final class TaskList {
                     && pack.left() == that.pack.left()
                     && pack.transpose() == that.pack.transpose()
                     && pack.reversed() == that.pack.reversed()
+                    && pack.quantization() == that.pack.quantization()
                     && granularity == that.granularity;
         }
 

@@ -4,6 +4,7 @@ import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import dev.weft.planner.frame.ValueProperties;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import java.util.List;
@@ -20,7 +21,7 @@ public sealed interface Work {
      *
      * @param reversed whether its inner index is turned round, for a descending chain
      */
-    record Pack(boolean left, boolean transpose, boolean reversed) implements Work {}
+    record Pack(boolean left, boolean transpose, boolean reversed, Quantization quantization) implements Work {}
 
     /** @param terms the part of the inner index that it adds up */
     record Multiply(Span terms, Summation summation, boolean continues) implements Work {}

@@ -4,6 +4,7 @@ import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.raw.HashCounters;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
@@ -23,7 +24,9 @@ import java.util.Map;
  * above zero, and is stored as {@link Float#NaN}.
  */
 public final class Elementwise {
+    /** It holds whole segments of a {@link Quantization}. */
     private static final int STRIP = 512;
+
     private static final int STRIP_BYTES = STRIP * Float.BYTES;
     /** The room for one strip. The padding keeps the strips from falling on the same cache sets. */
     private static final int SLOT_BYTES = STRIP_BYTES + Matrix.ALIGNMENT;
@@ -40,9 +43,13 @@ public final class Elementwise {
     private record Binary(BinaryFunction function, int left, int right) implements Step {}
 
     private final Step[] steps;
+    private final boolean sharesScales;
 
     private Elementwise(List<Step> steps) {
         this.steps = steps.toArray(Step[]::new);
+        this.sharesScales = steps.stream()
+                .anyMatch(
+                        step -> step instanceof Unary unary && unary.function().quantization() != Quantization.NONE);
     }
 
     public static Elementwise compile(Formula formula) {
@@ -58,6 +65,9 @@ public final class Elementwise {
      * @param rowOrigin where {@code out} lies in the whole matrix, for random numbers
      */
     public void apply(Matrix[] inputs, double[] parameters, Matrix out, int rowOrigin, int colOrigin) {
+        if (sharesScales && colOrigin % Quantization.SEGMENT != 0) {
+            throw new IllegalArgumentException("column " + colOrigin + " is inside a segment");
+        }
         long to = Raw.address(out);
         // Each step has a slot for its strip. After them come a spare strip and the address of each step's values.
         long slots = SLOTS.take((steps.length + 1L) * (SLOT_BYTES + Long.BYTES)).address();
@@ -78,7 +88,7 @@ public final class Elementwise {
                     if (step instanceof Binary(var function, int left, int right)) {
                         Strips.apply(function, valuesOf(addresses, left), valuesOf(addresses, right), values, bytes);
                     } else if (step instanceof Unary(var function, int operand)) {
-                        Strips.apply(function, valuesOf(addresses, operand), values, bytes);
+                        Strips.apply(function, valuesOf(addresses, operand), values, bytes, rowBytes);
                     } else if (step instanceof Leaf(Formula.Input(int index))) {
                         boolean unchanged = row > 0 && rowsInStrip > 1 && inputs[index].rows() == 1;
                         values = unchanged ? valuesOf(addresses, i) : read(inputs[index], row, rows, col, cols, values);

@@ -22,7 +22,8 @@ import jdk.incubator.vector.IntVector;
 final class Strips {
     private Strips() {}
 
-    static void apply(UnaryFunction function, long from, long to, int bytes) {
+    /** @param rowBytes of each of the rows that lie in the strip one after another. Each begins at the start of a segment */
+    static void apply(UnaryFunction function, long from, long to, int bytes, int rowBytes) {
         switch (function) {
             case NEGATE -> negate(from, to, bytes);
             case ABS -> abs(from, to, bytes);
@@ -31,6 +32,7 @@ final class Strips {
             case RELU -> relu(from, to, bytes);
             case STEP -> step(from, to, bytes);
             case BFLOAT16 -> bfloat16(from, to, bytes);
+            case INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED -> IntegerStrips.round(function, from, to, bytes, rowBytes);
             case EXP -> Transcendentals.exp(from, to, bytes);
             case LN -> Transcendentals.ln(from, to, bytes);
             case SIGMOID -> Transcendentals.sigmoid(from, to, bytes);

@@ -26,6 +26,7 @@ final class JitDirectives {
     private static final String NEVER_INLINED = """
             ["-dev/weft/tensor/product/Generated*.*",
              "-dev/weft/tensor/elementwise/Strips.*",
+             "-dev/weft/tensor/elementwise/IntegerStrips.*",
              "-dev/weft/tensor/elementwise/Transcendentals.*",
              "-dev/weft/tensor/elementwise/RandomStrips.*",
              "-dev/weft/tensor/wire/Bitmaps.*Row",

@@ -1,0 +1,119 @@
+package dev.weft.language;
+
+import dev.weft.tensor.Grid;
+import dev.weft.tensor.Quantization;
+import dev.weft.tensor.Summation;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Chooses the products of a step that run on integers, and how each adds up its segments. They are those of a wide layer: values
+ * with a row for each example times weights, and the sums over the batch that make the weights' gradient.
+ *
+ * <p>A value that comes from the batch with no product in between keeps its digits, since its columns are unlike each other. A
+ * feature would lose resolution that no width averages out. And the error of an output with many classes is large at the label and
+ * tiny elsewhere, so rounding would leave only the label. Dense features do take part in their layer's gradient, where each column
+ * has its own scale. See journal/int8-precision.md.
+ */
+public final class IntegerProducts {
+    /** Along a shorter side, rounding the operands costs more than the product gains. */
+    private static final int SIDE_MIN = 128;
+
+    /** A layer with this many inputs and outputs gains enough for a new model to get integers unasked. */
+    private static final int WIDE_LAYER_MIN = 512;
+
+    /** The longest sum that is added in order. It seldom crosses more than two nodes, so a grid would only cost it precision. */
+    private static final int ORDERED_TERMS_MAX = 4096;
+
+    /** A grid spans 53 bits. The values that make the loss are near 1, and errors are smaller by the batch and the width. */
+    private static final int FINEST_EXPONENT_OF_VALUES = -24;
+
+    private static final int FINEST_EXPONENT_OF_ERRORS = -38;
+
+    private final List<Operator> operators;
+    private final BitSet besideTheBatch = new BitSet();
+
+    private IntegerProducts(Step step) {
+        operators = step.operators();
+        for (int id = 0; id < operators.size(); id++) {
+            besideTheBatch.set(
+                    id,
+                    switch (operators.get(id)) {
+                        case Operator.Batch _, Operator.Lookup _ -> true;
+                        case Operator.Product _ -> false;
+                        case Operator other -> other.inputs().stream().anyMatch(besideTheBatch::get);
+                    });
+        }
+    }
+
+    /** The summation of each integer product, by its position in the step. */
+    public static SortedMap<Integer, Summation> ofTraining(Step step) {
+        BitSet forward = OperatorGraph.needed(
+                step.operators(), step.result().stream().boxed().toList());
+        SortedMap<Integer, Summation> summations = ofScoring(step);
+        summations.replaceAll((id, ordered) -> {
+            var product = (Operator.Product) step.operators().get(id);
+            int terms = terms(product, step.operators());
+            int finest = forward.get(id) ? FINEST_EXPONENT_OF_VALUES : FINEST_EXPONENT_OF_ERRORS;
+            return product.shape().batched() && terms > ORDERED_TERMS_MAX
+                    ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest))
+                    : ordered;
+        });
+        return summations;
+    }
+
+    /** Scoring adds every sum in order. The choice does not depend on how many rows are scored. */
+    public static SortedMap<Integer, Summation> ofScoring(Step step) {
+        var products = new IntegerProducts(step);
+        BitSet nonNegative = NonNegativeValues.of(step.operators());
+        SortedMap<Integer, Summation> summations = new TreeMap<>();
+        for (int id = 0; id < step.operators().size(); id++) {
+            if (step.operators().get(id) instanceof Operator.Product product && products.suitsIntegers(product)) {
+                summations.put(
+                        id,
+                        Summation.inOrder(
+                                nonNegative.get(product.left()) ? Quantization.UNSIGNED : Quantization.SIGNED));
+            }
+        }
+        return summations;
+    }
+
+    /** Whether a program has a layer so wide that it should multiply integers, unless its author says otherwise. */
+    public static boolean hasWideLayer(Program program) {
+        Step step = program.step(program.steadyFrom());
+        return ofScoring(step).keySet().stream()
+                .map(id -> (Operator.Product) step.operators().get(id))
+                .anyMatch(product -> product.shape().batched()
+                        && Math.min(product.shape().cols(), terms(product, step.operators())) >= WIDE_LAYER_MIN);
+    }
+
+    private boolean suitsIntegers(Operator.Product product) {
+        Operator left = operators.get(product.left());
+        if (!left.shape().batched()
+                || besideTheBatch.get(product.right())
+                || Math.min(product.shape().cols(), terms(product, operators)) < SIDE_MIN) {
+            return false;
+        }
+        boolean rightIsBatched = operators.get(product.right()).shape().batched();
+        if (!product.transposeLeft()) {
+            return !rightIsBatched && !besideTheBatch.get(product.left());
+        }
+        return rightIsBatched
+                && !product.transposeRight()
+                && product.shape().rows() >= SIDE_MIN
+                && (!besideTheBatch.get(product.left()) || isDenseFeatures(left));
+    }
+
+    private static boolean isDenseFeatures(Operator operator) {
+        return operator instanceof Operator.Batch batch
+                && batch.part() == Operator.BatchPart.FEATURES
+                && batch.nonZeros() > batch.shape().cols() / 2;
+    }
+
+    private static int terms(Operator.Product product, List<Operator> operators) {
+        Shape left = operators.get(product.left()).shape();
+        return product.transposeLeft() ? left.rows() : left.cols();
+    }
+}
