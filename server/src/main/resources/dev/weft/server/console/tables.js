@@ -1,10 +1,10 @@
 import {bytes, clock, count, figure, find, html, show, showTable, sum} from './dom.js';
 
-const HEALTH_WORST_FIRST = ['down', 'draining', 'repairing', 'up'];
+const HEALTH_WORST_FIRST = ['down', 'sick', 'away', 'starting', 'draining', 'repairing', 'up'];
 
 function health(node) {
-  if (!node.alive) {
-    return 'down';
+  if (node.health !== 'well') {
+    return node.health;
   }
   return node.state === 'draining' ? 'draining' : node.missing_copies > 0 ? 'repairing' : 'up';
 }
@@ -25,6 +25,7 @@ export function showNodes(nodes) {
     ['Role', node => node.leader ? 'leader' : node.gateway ? 'gateway' : 'worker'],
     ['Stored', node => bytes(node.stored_bytes)],
     ['Free', node => bytes(node.free_bytes)],
+    ['', node => coloured(health(node), node.trouble ?? '')],
   ]);
 }
 

@@ -4,6 +4,7 @@ import static dev.weft.bench.analysts.Report.print;
 
 import dev.weft.bench.analysts.Outcome.Verdict;
 import dev.weft.bench.analysts.Question.Kind;
+import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.net.URI;
@@ -24,7 +25,12 @@ import picocli.CommandLine.Option;
         description = "Lookups, scans, joins and model reads from many clients, with every answer checked.")
 public final class Analysts implements Callable<Integer> {
     private static final long SCORED_BYTES_MAX = 256 << 20;
+    private static final String UNWELL =
+            "SELECT address, trouble FROM system.nodes WHERE trouble IS NOT NULL OR NOT alive";
     private static final int AGGREGATES = 10;
+    /** How long the cluster gets to find a sick node, and to take it back. */
+    private static final int SETTLING_SECONDS = 30;
+
     private static final int RATE_REFINEMENTS = 2;
 
     @Option(
@@ -86,6 +92,15 @@ public final class Analysts implements Callable<Integer> {
     @Option(names = "--prepare", description = "Only make the tables and the small model.")
     boolean prepareOnly;
 
+    @Option(
+            names = "--sick",
+            description =
+                    "Measure beside a job, first healthy and then with each such fault of one node: slow-reads, slow-syncs, pauses, frozen, or a shell command that does harm until it is ended.")
+    List<String> sicknesses = List.of();
+
+    @Option(names = "--victim", description = "With --server and --sick: the process id of a node on this machine.")
+    String victim = "";
+
     private final List<Report> reports = new ArrayList<>();
 
     @Override
@@ -100,6 +115,7 @@ public final class Analysts implements Callable<Integer> {
                 .start()) {
             servers = List.of(cluster.server(0));
             train = true;
+            victim = String.valueOf(cluster.node(workers).pid());
             return run();
         }
     }
@@ -133,6 +149,10 @@ public final class Analysts implements Callable<Integer> {
 
     private void measure(Crowd crowd, Trainee trainee) throws InterruptedException {
         reports.add(crowd.run(rate, warmUp, true));
+        if (!sicknesses.isEmpty()) {
+            measureSicknesses(crowd, trainee);
+            return;
+        }
         if (!train) {
             long first = trainee.iteration();
             load(crowd, "analysts");
@@ -169,6 +189,45 @@ public final class Analysts implements Callable<Integer> {
         print(
                 "training: %.1f samples/s alone, %.1f beside the analysts: %.0f%%",
                 before, during, 100 * during / before);
+    }
+
+    private void measureSicknesses(Crowd crowd, Trainee trainee) {
+        if (train) {
+            trainee.startTraining();
+        }
+        try (var progress = new Progress(trainee)) {
+            Report healthy = phaseBeside(progress, crowd, "healthy");
+            for (String sickness : sicknesses) {
+                try (var _ = new Sickness(sickness, victim)) {
+                    Report onset = crowd.run(rate, SETTLING_SECONDS, false);
+                    onset.print("onset of " + sickness);
+                    reports.add(onset);
+                    print("verdicts: %s", trainee.client().rows(UNWELL));
+                    Report sick = phaseBeside(progress, crowd, sickness);
+                    for (Kind kind : Kind.values()) {
+                        print(
+                                "%s: p99 is %.2f times the healthy one",
+                                Report.words(kind), sick.p99(kind) / healthy.p99(kind));
+                    }
+                }
+                Await.until(
+                        "the node is well again",
+                        () -> trainee.client().rows(UNWELL).isEmpty());
+                reports.add(crowd.run(rate, SETTLING_SECONDS, false));
+            }
+        } finally {
+            if (train) {
+                trainee.stopTraining();
+            }
+        }
+    }
+
+    private Report phaseBeside(Progress progress, Crowd crowd, String title) {
+        long first = progress.iteration();
+        long start = System.nanoTime();
+        Report report = phase(crowd, title, rate, false);
+        print("training: %.2f iterations/s", (progress.iteration() - first) / ((System.nanoTime() - start) / 1e9));
+        return report;
     }
 
     private void load(Crowd crowd, String title) {

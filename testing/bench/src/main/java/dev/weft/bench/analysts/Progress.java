@@ -29,6 +29,10 @@ final class Progress implements AutoCloseable {
         return (at(end) - at(start)) / ((end - start) / 1e9);
     }
 
+    long iteration() {
+        return iterationAt.lastEntry().getValue();
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -35,6 +35,15 @@ enum Harm {
     FAIL_WRITES(Effect.DEGRADED, false),
     FAIL_SYNCS(Effect.DEGRADED, false),
     DELAY_SYNCS(Effect.DEGRADED, false),
+    /** The disk takes 100 ms more for each read. */
+    SLOW_READS(Effect.DEGRADED, false),
+    /** The disk takes 300 ms more for each sync. */
+    SLOW_SYNCS(Effect.DEGRADED, false),
+    /** The node stands still for 3 s of every 4, and so is never taken for down. */
+    STUTTER(Effect.DEGRADED, false),
+    THROTTLE(Effect.DEGRADED, true),
+    /** The node is killed once the operator has announced that, and has been told that it can be stopped. */
+    RESTART_ANNOUNCED(Effect.DOWN, false),
     /** Far more joins than can be served. */
     OVERLOAD(Effect.DEGRADED, false),
     /** Two of the attacks that have ended a gateway or locked users out, at once. */
@@ -60,7 +69,7 @@ enum Harm {
 
     /** No other fault may come meanwhile if the operator must know which gateways run, or if a commit is expected. */
     boolean comesAlone() {
-        return this == RECOVER || this == RECOVER_BEHIND || this == FILL_UNTIL_COMMIT;
+        return this == RECOVER || this == RECOVER_BEHIND || this == FILL_UNTIL_COMMIT || this == RESTART_ANNOUNCED;
     }
 
     boolean comesFromClients() {

@@ -51,7 +51,12 @@ public enum Kind {
     SLOW_SYNCS_ALL(Harm.DELAY_SYNCS, Victims.ALL_GATEWAYS, 10, 40, 2),
     FULL_DISK_ELECTION(Harm.FILL_AND_ELECT, Victims.ALL_GATEWAYS, 10, 20, 2),
     RECOVER_LONG_BEHIND(Harm.RECOVER_BEHIND, Victims.ALL_GATEWAYS_BUT_ONE, 75, 90, 1),
-    CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8);
+    CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8),
+    SICK_READS(Harm.SLOW_READS, Victims.ANY, 20, 40, 2),
+    SICK_SYNCS(Harm.SLOW_SYNCS, Victims.ANY, 20, 40, 2),
+    SICK_PAUSES(Harm.STUTTER, Victims.ANY, 20, 40, 2),
+    SICK_LINK(Harm.THROTTLE, Victims.ANY, 20, 40, 2),
+    ANNOUNCED_RESTART(Harm.RESTART_ANNOUNCED, Victims.ANY, 0, 5, 4);
 
     final Harm harm;
     final Victims victims;
@@ -69,11 +74,12 @@ public enum Kind {
 
     /**
      * The faults that are drawn by default. Clock jumps are left out, because they put a library into every node that
-     * slows it. So are the faults of syncs, which need strace.
+     * slows it. So are the faults of syncs, which need strace, and those of sick and absent nodes, so that a seed keeps its draws.
      */
     public static List<Kind> usual() {
         return Stream.of(values())
-                .filter(kind -> kind != CLOCK_JUMP && kind.harm != Harm.FAIL_SYNCS && kind.harm != Harm.DELAY_SYNCS)
+                .takeWhile(kind -> kind != CLOCK_JUMP)
+                .filter(kind -> kind.harm != Harm.FAIL_SYNCS && kind.harm != Harm.DELAY_SYNCS)
                 .toList();
     }
 

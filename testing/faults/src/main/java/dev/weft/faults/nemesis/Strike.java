@@ -121,6 +121,20 @@ final class Strike {
                 Duration delay = Duration.ofMillis(random.nextLong(1000, millis));
                 whileHarmed(node -> node.delaySyncs(delay));
             }
+            case SLOW_READS -> whileHarmed(node -> node.delayReads(Duration.ofMillis(100)));
+            case SLOW_SYNCS -> whileHarmed(node -> node.delaySyncs(Duration.ofMillis(300)));
+            case STUTTER ->
+                hold(() -> {
+                    Node.pause(victims);
+                    sleep(3000);
+                    Node.resume(victims);
+                    sleep(900);
+                });
+            case THROTTLE -> holdUntilHealed(Network.throttle(victims, 100));
+            case RESTART_ANNOUNCED -> {
+                operator.announceAbsence(victims.getFirst().name());
+                whileDead(_ -> {});
+            }
             case OVERLOAD -> besiege(operator, List.of(Attack.JOINS), () -> hold(() -> {}));
             case BESIEGE -> {
                 List<Attack> attacks = new ArrayList<>(List.of(Attack.values()));

@@ -36,6 +36,17 @@ public final class Network {
         return filter(receivers, "input", "ip saddr { %s } %s".formatted(addresses, sample));
     }
 
+    /** Limits what the nodes send and what they receive, until the result is run. */
+    public static Runnable throttle(List<Node> nodes, int megabitsPerSecond) {
+        String limit = "root tbf rate %dmbit burst 128kb latency 50ms".formatted(megabitsPerSecond);
+        inEach(nodes, "tc qdisc add dev eth0 " + limit);
+        nodes.forEach(node -> shell("tc qdisc add dev %s %s", node.name(), limit));
+        return () -> {
+            inEach(nodes, "tc qdisc del dev eth0 root");
+            nodes.forEach(node -> shell("tc qdisc del dev %s root", node.name()));
+        };
+    }
+
     /** Lets no connection to a client get beyond so many bytes, until the result is run. */
     public static Runnable choke(List<Node> nodes, int bytes) {
         return filter(nodes, "output", "ip daddr %s ct bytes > %d".formatted(CLIENTS, bytes));

@@ -13,6 +13,8 @@ import java.util.Map;
 
 /** One {@code weft node} process and its disk. */
 public final class Node {
+    private static final String SYNCS = "fsync,fdatasync";
+
     private final int index;
     private final int processors;
     private final Disk disk;
@@ -120,15 +122,19 @@ public final class Node {
     }
 
     public Runnable failSyncs() {
-        return tamperWithSyncs("error=EIO");
+        return tamperWith(SYNCS, "error=EIO");
     }
 
     public Runnable delaySyncs(Duration delay) {
-        return tamperWithSyncs("delay_enter=" + delay.toMillis() + "ms");
+        return tamperWith(SYNCS, "delay_enter=" + delay.toMillis() + "ms");
+    }
+
+    public Runnable delayReads(Duration delay) {
+        return tamperWith("pread64", "delay_enter=" + delay.toMillis() + "ms");
     }
 
     /** Returns what ends the tampering, and which throws if strace was not at work until then. */
-    private Runnable tamperWithSyncs(String how) {
+    private Runnable tamperWith(String calls, String how) {
         try {
             Process tracer = new ProcessBuilder(
                             "strace",
@@ -136,8 +142,8 @@ public final class Node {
                             "-qq",
                             "-p",
                             String.valueOf(process.pid()),
-                            "--trace=fsync,fdatasync",
-                            "--inject=fsync,fdatasync:" + how)
+                            "--trace=" + calls,
+                            "--inject=" + calls + ":" + how)
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.DISCARD)
                     .start();

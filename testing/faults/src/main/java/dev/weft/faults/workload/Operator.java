@@ -38,8 +38,8 @@ public final class Operator {
 
     /** Whether every gateway says that all nodes are up and no copy is missing. */
     public boolean isWell() {
-        Statement health =
-                aboutNodes("SELECT count_if(alive), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
+        Statement health = aboutNodes(
+                "SELECT count_if(alive AND health <> 'away'), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
         var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
         return crew.gateways().stream().allMatch(_ -> client.send(health).rows().equals(well));
     }
@@ -82,6 +82,16 @@ public final class Operator {
             client.send(aboutNodes("DRAIN NODE '%s' FORCE".formatted(machine)));
             return client.insist(member).rows().isEmpty();
         });
+    }
+
+    /** Returns once the node can be stopped. */
+    public void announceAbsence(String machine) {
+        client.insist(aboutNodes("ANNOUNCE NODE '%s' AWAY FOR '10m'".formatted(machine)));
+        Statement ready = aboutNodes(
+                "SELECT 1 FROM system.nodes WHERE machine = '%s' AND health = 'away' AND stop_waits_for IS NULL"
+                        .formatted(machine));
+        Await.until(
+                machine + " can be stopped", () -> !client.insist(ready).rows().isEmpty());
     }
 
     public Transfers startTransfers(String gateway) {

@@ -19,6 +19,8 @@ public final class SimulatedDisk {
         /** Takes the time that syncing a file takes. */
         default void duringSync() {}
 
+        default void duringRead() {}
+
         /** The file's name and contents have both become durable. */
         default void synced(String name) {}
 
@@ -226,6 +228,7 @@ public final class SimulatedDisk {
 
         @Override
         public void read(long position, ByteBuffer into) throws IOException {
+            observer.duringRead();
             if (position + into.remaining() > size()) {
                 throw new EOFException();
             }

@@ -1,7 +1,10 @@
 package dev.weft.simulation.training;
 
+import com.google.common.collect.ImmutableList;
+import dev.weft.cluster.health.Measure;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.time.Life;
+import dev.weft.simulation.training.world.Boot;
 import dev.weft.simulation.training.world.Network;
 import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
@@ -9,11 +12,13 @@ import dev.weft.training.version.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Strikes at random moments, and just when a version or an attempt is being recorded. Every fault ends by itself. */
@@ -37,8 +42,19 @@ final class Saboteur {
         LOST_VERSION,
         OLD_DISK,
         FULL_DISK,
-        CLOCK_JUMP
+        CLOCK_JUMP,
+        SLOW_READS,
+        SLOW_SYNCS,
+        SLOW_LINK,
+        STUTTER,
+        ANNOUNCED_RESTART;
+
+        static final ImmutableList<Fault> USUAL = ImmutableList.copyOf(EnumSet.range(KILL, CLOCK_JUMP));
+        static final ImmutableList<Fault> OF_SICK_NODES =
+                ImmutableList.copyOf(EnumSet.range(SLOW_READS, ANNOUNCED_RESTART));
     }
+
+    private static final Duration SICKNESS = Duration.ofSeconds(30);
 
     private final World world;
     private final Referee referee;
@@ -50,7 +66,7 @@ final class Saboteur {
         this.world = world;
         this.referee = referee;
         for (int kinds = 1 + world.random.nextInt(6); kinds > 0; kinds--) {
-            repertoire.add(world.any(List.of(Fault.values())));
+            repertoire.add(world.any(world.withSickNodes && kinds % 2 == 1 ? Fault.OF_SICK_NODES : Fault.USUAL));
         }
     }
 
@@ -122,6 +138,17 @@ final class Saboteur {
                 disk.full = true;
                 later(() -> disk.full = false);
             }
+            case SLOW_READS -> slow(victim, Measure.READ, 100);
+            case SLOW_SYNCS -> slow(victim, Measure.SYNC, world.any(List.of(300, 3_000, 8_000)));
+            case SLOW_LINK -> slow(victim, Measure.TRANSFER, 50);
+            case STUTTER -> {
+                for (int second = 0; second < SICKNESS.toSeconds(); second += 4) {
+                    after(
+                            Duration.ofSeconds(second).toNanos(),
+                            () -> pause(victim, () -> Duration.ofSeconds(3).toNanos()));
+                }
+            }
+            case ANNOUNCED_RESTART -> restartAnnounced(victim);
             case CLOCK_JUMP ->
                 Stream.of(victim, leader).filter(Server::isRunning).forEach(server -> {
                     server.boot.life.wallClockError = Duration.ofSeconds(world.random.nextInt(-60, 60));
@@ -151,10 +178,31 @@ final class Saboteur {
         referee.noteDestroyed(files);
     }
 
+    private void slow(Server server, Measure what, long millis) {
+        server.delays.put(what, Duration.ofMillis(millis));
+        after(SICKNESS.toNanos(), () -> server.delays.remove(what));
+    }
+
+    /** The operator does not wait for ever, since other faults may keep a job from leaving the node. */
+    private void restartAnnounced(Server server) {
+        if (server.isReady()) {
+            Boot leaving = server.boot;
+            leaving.announceAbsence(Duration.ofSeconds(world.any(List.of(10, 90))));
+            after(Duration.ofSeconds(2).toNanos(), () -> {
+                world.within(SICKNESS, () -> server.boot != leaving || !leaving.computes);
+                crash(server, Server::kill);
+            });
+        }
+    }
+
     private void pause(Server server) {
+        pause(server, this::length);
+    }
+
+    private void pause(Server server, LongSupplier nanos) {
         if (server.isRunning()) {
             Life life = server.boot.life;
-            life.pausedUntil = Math.max(life.pausedUntil, world.now() + length());
+            life.pausedUntil = Math.max(life.pausedUntil, world.now() + nanos.getAsLong());
             after(life.pausedUntil - world.now(), () -> {});
         }
     }

@@ -40,6 +40,11 @@ final class Simulation {
         world.iterationTime = Duration.ofMillis(world.any(List.of(50, 300, 1_000)));
     }
 
+    Simulation withSickNodes() {
+        world.withSickNodes = true;
+        return this;
+    }
+
     /** How often each thing happened. */
     Map<String, Integer> run() {
         world.run(() -> {

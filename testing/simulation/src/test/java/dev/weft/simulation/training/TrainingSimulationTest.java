@@ -38,6 +38,25 @@ final class TrainingSimulationTest {
                 "restored best");
     }
 
+    @Test
+    void keepsThemWhileNodesAreSickOrAway() {
+        Map<String, Long> totals = Seeds.run(
+                Seeds.count(20),
+                seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING)
+                        .withSickNodes()
+                        .run());
+        if (!Seeds.REPLAYING) {
+            assertThat(totals)
+                    .containsKeys(
+                            "committed version",
+                            "verdict SLOW_READS",
+                            "verdict SLOW_SYNCS",
+                            "verdict SLOW_LINK",
+                            "verdict PAUSES",
+                            "verdict AWAY");
+        }
+    }
+
     private static void runSchedules(boolean publishing, String... mustHappen) {
         Map<String, Long> totals = Seeds.run(
                 Seeds.count(40), seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING, publishing).run());

@@ -4,6 +4,10 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Evidence.Reading;
+import dev.weft.cluster.health.Measure;
+import dev.weft.cluster.membership.Absence;
+import dev.weft.cluster.membership.AbsenceKeeper;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.HeartbeatMonitor;
 import dev.weft.cluster.membership.HeartbeatSender;
@@ -12,6 +16,7 @@ import dev.weft.cluster.membership.LocalReports;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.MembershipRules;
+import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
@@ -32,6 +37,9 @@ public final class Boot extends SimulatedProcess {
     public final Server server;
     public StoreNode store;
     public TrainingService training;
+
+    /** Whether it had a part in a job a moment ago. Only a world with sick nodes keeps track. */
+    public boolean computes;
 
     final SimulatedRpc rpc;
 
@@ -73,6 +81,45 @@ public final class Boot extends SimulatedProcess {
                 () -> new ToyEngine(world, this),
                 1,
                 new NodeMemory(TRAINING_BYTES));
+        if (world.withSickNodes) {
+            watchHealth();
+        }
+    }
+
+    public void announceAbsence(Duration length) {
+        threads.execute(() -> {
+            try {
+                new Absence(self().id(), Optional.of(bootId()), length).announce(catalog);
+            } catch (ClusterException _) {
+                // The node is then restarted unannounced.
+            }
+        });
+    }
+
+    /** Stands in for the probes, which need a real disk and real sockets. */
+    private void watchHealth() {
+        for (Measure measure : List.of(Measure.READ, Measure.SYNC, Measure.TRANSFER)) {
+            membership
+                    .observations()
+                    .measure(
+                            measure,
+                            () -> Optional.of(new Reading(
+                                    1.0
+                                            + server.delays
+                                                    .getOrDefault(measure, Duration.ZERO)
+                                                    .toMillis(),
+                                    false)));
+        }
+        SqlReadiness.announce(membership);
+        var absences = new AbsenceKeeper(catalog, membership, clock());
+        repeat(() -> {
+            world.scheduler.sleep(Duration.ofMillis(500));
+            computes = training.isComputing();
+            membership.verdict(self().id()).findings().keySet().forEach(ailment -> world.count("verdict " + ailment));
+            if (server.gateway) {
+                absences.step();
+            }
+        });
     }
 
     private void joinCluster() {
@@ -141,7 +188,13 @@ public final class Boot extends SimulatedProcess {
 
     private final class DiskObserver implements SimulatedDisk.Observer {
         @Override
+        public void duringRead() {
+            server.dawdle(Measure.READ);
+        }
+
+        @Override
         public void duringSync() {
+            server.dawdle(Measure.SYNC);
             world.scheduler.pass(world.upTo(Duration.ofMillis(world.hollow ? 1_000 : 40)));
         }
 

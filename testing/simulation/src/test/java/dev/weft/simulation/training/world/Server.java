@@ -1,7 +1,11 @@
 package dev.weft.simulation.training.world;
 
+import dev.weft.cluster.health.Measure;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.SimulatedDisk;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** An address, with a disk and whatever process runs on it. */
 public final class Server {
@@ -10,6 +14,9 @@ public final class Server {
     public final boolean gateway;
     public final boolean computes;
     public final Traffic traffic = new Traffic();
+
+    /** How much longer than usual its disk and its link take. */
+    public final Map<Measure, Duration> delays = new EnumMap<>(Measure.class);
 
     public String id;
     public SimulatedDisk disk;
@@ -63,6 +70,13 @@ public final class Server {
         stop();
         powered = false;
         disk.losePower();
+    }
+
+    /** Takes the extra time that one read, sync or message needs here. */
+    void dawdle(Measure what) {
+        if (delays.containsKey(what)) {
+            world.scheduler.pass(delays.get(what).toNanos());
+        }
     }
 
     public void replaceDisk() {

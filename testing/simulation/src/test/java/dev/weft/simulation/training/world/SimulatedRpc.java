@@ -1,5 +1,6 @@
 package dev.weft.simulation.training.world;
 
+import dev.weft.cluster.health.Measure;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RpcMessage;
@@ -65,6 +66,7 @@ final class SimulatedRpc extends EncodingRpc {
                 return;
             }
             world.scheduler.spawn(target.life, () -> {
+                dawdle();
                 if (world.network.travel()) {
                     count(request);
                     Message answer = target.rpc.handles(endpoint) ? target.rpc.answer(endpoint, request) : refusal();
@@ -77,7 +79,13 @@ final class SimulatedRpc extends EncodingRpc {
             return Message.failed(new Unreachable(peer, "it refuses", null));
         }
 
+        private void dawdle() {
+            self.dawdle(Measure.TRANSFER);
+            callee.dawdle(Measure.TRANSFER);
+        }
+
         private void reply(Message answer) {
+            dawdle();
             if (world.network.carries(callee, self) && world.network.travel()) {
                 count(answer);
                 response = answer;

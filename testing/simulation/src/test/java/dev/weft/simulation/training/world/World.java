@@ -52,6 +52,9 @@ public final class World extends SimulatedWorld {
     public Duration iterationTime = Duration.ofMillis(300);
     public boolean verbose;
 
+    /** Whether nodes report the times of their disks and links, and may be slow or be announced to be away. */
+    public boolean withSickNodes;
+
     /** Whether tiles have shapes but no values, so that a model of any size fits. */
     public boolean hollow;
 

@@ -1,0 +1,34 @@
+# Sick and absent nodes
+
+## The problem
+
+A dead node cost little, and a slow one much. With 100 ms added to each large read of one node, a scan of 0.5 s took 15.8 s, although two healthy copies existed and `system.nodes` showed nothing.
+A node could only [admit faults that it knew of](troubled-nodes.md), by fixed limits. No fixed limit tells a sick disk from a sound one behind a large model's tiles.
+
+## One judge
+
+Each gateway runs a pure `Judge` on the heartbeats, which go to all gateways anyway. So verdicts need no consensus, survive an election, and still flow when the leader's disk is the sick one.
+A reply names only the nodes that are not well, and reading a verdict is a lookup in a map.
+
+| Choice | Why, and what we passed over |
+|---|---|
+| Equal probes on every node: a read of 64 kB past the cache and a sync each second, and a megabyte each way every five | Real reads differ in size and in cache hits, so they cannot be compared. And a node that gets no work would give no evidence, and never come back. We did not build that design |
+| A node stands out if it is 8 times slower than the median of the others (4 for links and silences), and above a floor | A cluster that is slow everywhere blames nobody. A link that is a tenth as fast must be found |
+| It must stand out for 8 s without a break | A busy node is fast now and then, and a sick one never. An average would convict for one long stall |
+| A time that the node's own work explains counts neither way | A job may run on a few nodes only. A disk is excused by the bytes that the process has just moved, at 50 MB/s, and a link if a call of the node to itself is nearly as slow |
+| 15 s of health clear it, doubled at each relapse. At most a third are blamed | Each change of verdict costs a job a new layout |
+
+The limits were reasoned, and then tried on injected faults. They have not been tuned on failing hardware.
+
+## Reads and writes
+
+A read that takes five times the usual, and at least 40 ms, is raced by the next copy (`ReadRace`). A shorter timeout would have been simpler, but a call that times out closes all connections to its peer, and the late copy may be the only good one.
+A blocked read of the node's own disk cannot be called back, so it runs on another thread and into another buffer. Small reads skip that while the disk has just answered in time.
+
+A write waits for a slow holder until the verdict, and then turns to another group. We do not race writes, because each stopgap group raises the chance that several failed disks make up one.
+For the same safety a sick node still gets its copy if the file would otherwise have fewer, or lie in one rack. So on three nodes a slow disk still slows appends.
+
+## Announced absences
+
+An `Absence` is a record in the catalog that names the process which is to stop. Any other process of that node is its return. Gateways count its time on their own monotonic clocks.
+The leaving node itself says when it has no job and no other gateway's task left, since no one gateway knows that.

@@ -1,0 +1,120 @@
+package dev.weft.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class SickAndAbsentNodesTest {
+    @AutoClose
+    private static final LocalCluster CLUSTER = LocalCluster.of(3).gateways(3).start();
+
+    private final LocalNode leader = findLeader();
+    private final String address = CLUSTER.server(leader.index()).getAuthority();
+
+    @AutoClose
+    private final Sql sql = CLUSTER.connect((leader.index() + 1) % 3);
+
+    @Test
+    void anAnnouncedRestartOfTheLeaderFailsNoStatementAndEndsByItself() {
+        sql.execute("CREATE TABLE appended (n bigint)");
+        var restarted = new AtomicBoolean();
+        CompletableFuture<Void> client = CompletableFuture.runAsync(() -> appendAndCountUntil(restarted));
+        try {
+            assertThat(CLUSTER.weft("away", address).orThrow().out()).contains("can be stopped now");
+            assertThat(shown("health, leader, stop_waits_for")).containsExactly("away", false, null);
+            leader.stop();
+            assertThat(CLUSTER.weft("status").out()).contains(", away", "it was announced to be away");
+            leader.start();
+            awaitHealth("well");
+        } finally {
+            restarted.set(true);
+        }
+        client.join();
+    }
+
+    @Test
+    void aSecondGatewayMustWaitAndAnAbsenceCanLapseOrBeCancelled() {
+        String other = CLUSTER.server((leader.index() + 2) % 3).getAuthority();
+        sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(other));
+        sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(address));
+        assertThat(shown("stop_waits_for")).containsExactly("another gateway to be back");
+
+        CLUSTER.weft("away", other, "--cancel").orThrow();
+        sql.run("ANNOUNCE NODE '%s' AWAY FOR '1s'".formatted(address));
+        awaitHealth("well");
+        assertThat(sql.column("SELECT health FROM system.nodes")).doesNotContain("away");
+    }
+
+    @Test
+    void badAnnouncementsAreRefused() {
+        for (String length : List.of("soon", "0s", "-1m", "2d", "99999999999999999999d", "")) {
+            assertThatThrownBy(() -> sql.run("ANNOUNCE NODE '%s' AWAY FOR '%s'".formatted(address, length)))
+                    .hasMessageContaining("A node can be away for '1s' to '1d'");
+        }
+        assertThatThrownBy(() -> sql.run("ANNOUNCE NODE 'nobody' BACK")).hasMessageContaining("names 0 nodes");
+        assertThatThrownBy(() -> sql.run("ANNOUNCE NODE 'nobody'")).hasMessageContaining("AWAY or BACK");
+    }
+
+    @Test
+    void aLeaderWithSlowSyncsHandsOverAndIsTakenBack() throws IOException {
+        Process tracer = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "exec strace -f -qq -o /dev/null --trace=fsync --inject=fsync:delay_enter=1s -p "
+                                + leader.pid())
+                .start();
+        try {
+            Await.until(
+                    "the sick gateway has handed over",
+                    () -> !tracer.isAlive()
+                            || shown("trouble LIKE '%syncs%' AND NOT leader").contains(true));
+            assumeTrue(tracer.isAlive(), "This needs strace, and the right to attach it");
+            Command status = CLUSTER.weft("status");
+            assertThat(status.out()).contains("up, sick", "Work avoids " + address, "its disk syncs slowly");
+            assertThat(status.exitCode()).isEqualTo(1);
+        } finally {
+            tracer.destroy();
+        }
+        awaitHealth("well");
+    }
+
+    private void appendAndCountUntil(AtomicBoolean done) {
+        try (Sql client = CLUSTER.connect((leader.index() + 2) % 3)) {
+            for (long rows = 1; !done.get(); rows++) {
+                client.execute("INSERT INTO appended VALUES " + rows);
+                assertThat(client.longValue("SELECT sum(n) FROM appended")).isEqualTo(rows * (rows + 1) / 2);
+            }
+        }
+    }
+
+    private void awaitHealth(String health) {
+        Await.until(address + " is " + health, () -> shown("health").contains(health));
+    }
+
+    private List<Object> shown(String columns) {
+        return sql.rows("SELECT %s FROM system.nodes WHERE address = '%s'".formatted(columns, address))
+                .getFirst();
+    }
+
+    private static LocalNode findLeader() {
+        try (Sql any = CLUSTER.connect()) {
+            long port = Await.value(
+                    "a leader",
+                    () -> any.longValue(
+                            "SELECT CAST(split_part(address, ':', 2) AS bigint) FROM system.nodes WHERE leader"));
+            return CLUSTER.node((int) port - CLUSTER.port());
+        }
+    }
+}
