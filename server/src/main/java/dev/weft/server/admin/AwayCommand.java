@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "away",
         description = "Moves work off a node that is to be stopped for a while, and waits until it can be.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class AwayCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 

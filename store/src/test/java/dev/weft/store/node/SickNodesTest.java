@@ -33,7 +33,7 @@ final class SickNodesTest {
     private final List<StoreNode> stores = new ArrayList<>();
     private final List<FaultyDisk> disks = new ArrayList<>();
     private final CountDownLatch healed = new CountDownLatch(1);
-    private final Runnable standStill = () -> Uninterruptibles.awaitUninterruptibly(healed);
+
     private final byte[] bytes = new byte[3_500_000];
 
     @TempDir
@@ -53,8 +53,8 @@ final class SickNodesTest {
     void aReadTurnsToAnotherCopyWhenOneIsLateEvenItsOwn() throws IOException {
         start(3);
         FileRef file = write(CopyPlacement.table()).ref();
-        disks.get(0).beforeOpening = standStill;
-        disks.get(1).beforeOpening = standStill;
+        disks.get(0).beforeOpening = this::standStill;
+        disks.get(1).beforeOpening = this::standStill;
         start(1);
         for (StoreNode store : stores) {
             assertThat(store.readAll(file)).isEqualTo(bytes);
@@ -65,7 +65,7 @@ final class SickNodesTest {
     void aReadThatWasOvertakenLeavesTheCallersMemoryAlone() throws IOException {
         start(2);
         FileRef file = write(CopyPlacement.table()).ref();
-        disks.get(0).beforeOpening = standStill;
+        disks.get(0).beforeOpening = this::standStill;
         var into = ByteBuffer.allocate(1 << 20);
         stores.get(0).read(file, 0, into);
         into.put(0, new byte[into.capacity()]);
@@ -77,7 +77,7 @@ final class SickNodesTest {
     void aLateCopyIsAwaitedIfNoOtherIsGood() throws IOException {
         start(2);
         FileRef file = write(CopyPlacement.table()).ref();
-        disks.get(0).beforeOpening = standStill;
+        disks.get(0).beforeOpening = this::standStill;
         cluster.network().deliverIf((_, _) -> {
             healed.countDown();
             return false;
@@ -109,9 +109,13 @@ final class SickNodesTest {
         start(3);
         disks.get(1).beforeOpening = () -> {
             cluster.declare("n001", Ailment.SLOW_SYNCS);
-            standStill.run();
+            standStill();
         };
         assertThat(write(CopyPlacement.modelVersion()).machines()).containsExactly("machine-0", "machine-2");
+    }
+
+    private void standStill() {
+        Uninterruptibles.awaitUninterruptibly(healed);
     }
 
     private void start(int count) throws IOException {
