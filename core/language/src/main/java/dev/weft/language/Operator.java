@@ -71,6 +71,14 @@ public sealed interface Operator {
 
     record Transpose(Shape shape, int input) implements Operator {}
 
+    /** Brings the singular values of each square of so many rows and columns near 1. The squares count from the first element. */
+    record Orthogonalize(Shape shape, int input, int side) implements Operator {
+        @Override
+        public Alignment alignment() {
+            return new Alignment(side, side, 1);
+        }
+    }
+
     /** Column c of the result is column c + offset of the input, or zeros if there is none. This slices, or pads. */
     record Columns(Shape shape, int input, int offset) implements Operator {}
 
@@ -99,6 +107,7 @@ public sealed interface Operator {
             case Reduce reduce -> List.of(reduce.input());
             case Columns columns -> List.of(columns.input());
             case Transpose transpose -> List.of(transpose.input());
+            case Orthogonalize tiles -> List.of(tiles.input());
         };
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
 import java.util.function.IntFunction;
@@ -38,6 +39,8 @@ public interface WholeOperator {
                     case ROWS -> (_, values, out) -> Folds.rows(fold, values.apply(input), out, false);
                     case COLS -> (_, values, out) -> Folds.cols(fold, values.apply(input), out, false);
                 };
+            case Operator.Orthogonalize(var _, int input, int side) ->
+                (_, values, out) -> OrthogonalTiles.apply(values.apply(input), side, out);
             case Operator.Columns(var _, int input, int offset) ->
                 (_, values, out) -> ShiftedColumns.copy(values.apply(input), offset, out);
             case Operator.Transpose(var _, int input) -> (_, values, out) -> Transposes.copy(values.apply(input), out);

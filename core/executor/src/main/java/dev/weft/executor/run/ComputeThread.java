@@ -19,6 +19,7 @@ import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
@@ -158,6 +159,8 @@ final class ComputeThread {
                         read(frameExecution, first),
                         offset + last.rect().cols().from() - first.rect().cols().from(),
                         write(frameExecution, last));
+            case Work.Orthogonalize(int side) ->
+                OrthogonalTiles.apply(read(frameExecution, first), side, write(frameExecution, last));
             case Work.Copy _ -> read(frameExecution, first).copyTo(write(frameExecution, last));
             case Work.Await _, Work.RequestVectors _ -> {}
             case Work.LookUp(var lookup) ->

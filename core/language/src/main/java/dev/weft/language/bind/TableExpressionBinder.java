@@ -83,7 +83,8 @@ final class TableExpressionBinder {
                 .toList();
         List<IndexExpression> numbers = arguments.stream()
                 .skip(tables)
-                .map(argument -> expressions.steadyInteger(argument, "a number of columns"))
+                .map(argument -> expressions.steadyInteger(
+                        argument, function == MatrixFunction.ORTHOGONALIZE ? "a tile's side" : "a number of columns"))
                 .toList();
         return whole(new Term.Call(position, function, operands, numbers));
     }

@@ -3,13 +3,11 @@ package dev.weft.language.compile;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Signature;
-import dev.weft.language.bind.Binder;
 import dev.weft.language.network.Minimization;
 import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.syntax.ProgramParser;
-import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.unroll.UnrolledProgram;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,7 +30,11 @@ public final class ProgramCompiler {
      * @throws ProgramException if the text is wrong
      */
     public static Program bind(String recursiveText, Signature signature, Optimization optimization) {
-        return Minimization.expand(ProgramParser.parse(recursiveText), optimization, text -> unroll(text, signature));
+        return Minimization.expand(
+                ProgramParser.parse(recursiveText),
+                optimization,
+                signature,
+                text -> new UnrolledProgram(text, signature));
     }
 
     /**
@@ -43,12 +45,13 @@ public final class ProgramCompiler {
         return Minimization.expand(
                 ProgramParser.parse(recursiveText),
                 optimization,
-                text -> unroll(text, signature).printAsJoins(text));
+                signature,
+                text -> new UnrolledProgram(text, signature).printAsJoins(text));
     }
 
     /** A comment on a {@link #derived} program, which says how 8-bit precision rounds its tables. */
     public static String roundingNotes(String derivedText, Signature signature) {
-        return unroll(ProgramParser.parse(derivedText), signature).roundingNotes();
+        return new UnrolledProgram(ProgramParser.parse(derivedText), signature).roundingNotes();
     }
 
     /**
@@ -65,9 +68,5 @@ public final class ProgramCompiler {
                 .flatMap(clause -> clause.families().stream())
                 .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization))
                 .collect(Collectors.toSet());
-    }
-
-    private static UnrolledProgram unroll(ProgramText text, Signature signature) {
-        return new UnrolledProgram(Binder.bind(text, signature), signature);
     }
 }

@@ -2,20 +2,25 @@ package dev.weft.language.network;
 
 import dev.weft.language.Cancellation;
 import dev.weft.language.ProgramException;
+import dev.weft.language.Signature;
+import dev.weft.language.Slot;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.syntax.RecursiveDefinition;
 import dev.weft.language.syntax.TextPosition;
+import dev.weft.language.unroll.UnrolledProgram;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.LongLiteral;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -26,8 +31,11 @@ import java.util.stream.Stream;
 
 /**
  * Writes out {@code MINIMIZE cost[i] OVER w} as the definitions that it stands for: {@code w_gradient}, the optimizer's
- * {@code w_moment1} and {@code w_moment2}, and {@code w} from iteration 1 on. The formulas are PyTorch's. They are part of
+ * {@code w_moment1} and {@code w_moment2}, and {@code w} from iteration 1 on. Except for Muon's, the formulas are PyTorch's. They are part of
  * the arithmetic of stored models, so they must never change.
+ *
+ * <p>With an <em>average</em>, the optimizer moves {@code w_live}, and the program's own definitions read that. {@code w} is
+ * then its average, which PREDICT uses in its place.
  *
  * <p>With the <em>provisional update</em>, after ACCO (Nabli and others, 2024), a step of the optimizer takes two batches, and each change
  * of the weights waits for one iteration in {@code w_pending}. The odd iteration's change is the step that its batch alone would cause.
@@ -43,18 +51,10 @@ import java.util.stream.Stream;
  */
 public final class Minimization {
     private static final String MOMENT = "_moment";
+    private static final String LIVE = "_live";
     private static final String PENDING = "_pending";
     private static final String GRADIENT = "_gradient";
     private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\s*,");
-
-    /**
-     * The tables that one definition of version 0 makes.
-     *
-     * @param patterns its brackets after the iteration's, as in {@code [l:1...3]}
-     * @param indices what refers to one of them, as in {@code [l]}
-     * @param keyed whether they have a row for each key, which other tables of their family need not
-     */
-    private record Trained(TextPosition position, String family, String patterns, String indices, boolean keyed) {}
 
     private final ProgramText program;
     private final ProgramText.Minimize clause;
@@ -88,13 +88,33 @@ public final class Minimization {
      * Hands on the same program without a MINIMIZE clause. A mistake that is found in one of the added definitions is reported
      * at the clause.
      */
-    public static <T> T expand(ProgramText program, Optimization options, Function<ProgramText, T> next) {
+    public static <T> T expand(
+            ProgramText program, Optimization options, Signature signature, Function<ProgramText, T> next) {
         if (program.minimize().isEmpty()) {
             return next.apply(program);
         }
-        Minimization minimization = new Minimization(program, program.minimize().get(), options);
+        if (options.treatsAllTablesAlike() && !options.averages()) {
+            return expand(program, options, new LinkedHashMap<>(), next);
+        }
+        // A first, plain expansion shows the layers. It also finds the program's mistakes, while no name has been
+        // changed.
+        SequencedMap<Slot, Layer> layers = expand(
+                program,
+                options.averagedOver(0),
+                new LinkedHashMap<>(),
+                plain -> Layer.allOf(new UnrolledProgram(
+                        plain.withLoss(program.minimize().get().loss()), signature)));
+        return expand(program, options, layers, next);
+    }
+
+    private static <T> T expand(
+            ProgramText program,
+            Optimization options,
+            SequencedMap<Slot, Layer> layers,
+            Function<ProgramText, T> next) {
+        Minimization minimization = new Minimization(program, program.minimize().orElseThrow(), options);
         try {
-            return next.apply(minimization.expanded());
+            return next.apply(minimization.expanded(layers));
         } catch (ProgramException e) {
             Map.Entry<Integer, TextPosition> origin = minimization.origins.floorEntry(e.line());
             throw origin == null ? e : origin.getValue().error(e.problem());
@@ -104,6 +124,11 @@ public final class Minimization {
     /** The family that holds the optimizer's first or second moment of another. */
     public static String moment(String parameter, int moment) {
         return parameter + MOMENT + moment;
+    }
+
+    /** The family that the optimizer moves, where the given one is its average. */
+    public static String live(String parameter) {
+        return parameter + LIVE;
     }
 
     /** The family of which this one holds the given moment, if it is named like one that does. */
@@ -116,26 +141,28 @@ public final class Minimization {
 
     /** The families of state that the optimizer keeps for one that it trains. */
     public static Stream<String> stateKeptFor(String parameter, Optimization options) {
-        return Stream.concat(
-                IntStream.rangeClosed(1, momentsOf(options)).mapToObj(number -> moment(parameter, number)),
-                options.provisional() ? Stream.of(parameter + PENDING, parameter + GRADIENT) : Stream.empty());
+        return Stream.of(
+                        IntStream.rangeClosed(1, momentsOf(options)).mapToObj(number -> moment(parameter, number)),
+                        Stream.of(parameter + PENDING, parameter + GRADIENT).filter(_ -> options.provisional()),
+                        Stream.of(live(parameter)).filter(_ -> options.averages()))
+                .flatMap(families -> families);
     }
 
     private static int momentsOf(Optimization options) {
         return switch (options.optimizer()) {
             case SGD -> 0;
             case MOMENTUM -> 1;
-            case ADAM, ADAMW -> 2;
+            case ADAM, ADAMW, MUON -> 2;
         };
     }
 
-    private ProgramText expanded() {
+    private ProgramText expanded(SequencedMap<Slot, Layer> layers) {
         int linesBefore = lines;
-        List<Trained> trained =
+        List<TrainedTables> trained =
                 clause.families().stream().flatMap(this::definitionsOf).toList();
         String loss = loss();
         String heading = "Minimizing " + loss + " by " + options.optimizer().name();
-        for (Trained tables : trained) {
+        for (TrainedTables tables : trained) {
             String comment = tables == trained.getFirst() ? "\n-- " + heading + "\n" : "";
             define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
         }
@@ -143,14 +170,14 @@ public final class Minimization {
             trained.forEach(this::provisionalState);
         }
         if (options.clipNorm() > 0) {
-            if (trained.stream().allMatch(Trained::keyed)) {
+            if (trained.stream().allMatch(TrainedTables::keyed)) {
                 throw trained.getFirst()
                         .position()
                         .error("clipping needs the gradient of some table that has no key_space rows");
             }
             clipping(trained);
         }
-        trained.forEach(this::update);
+        (options.treatsAllTablesAlike() || layers.isEmpty() ? trained : byLayer(trained, layers)).forEach(this::update);
 
         // The added definitions are parsed as if they followed the program, so that no two things have one position.
         List<RecursiveDefinition> definitions = new ArrayList<>(program.definitions());
@@ -163,17 +190,63 @@ public final class Minimization {
                 definitions.subList(program.definitions().size(), definitions.size())) {
             Cancellation.pass();
             String family = added.head().family();
-            if (written.contains(family) && trained.stream().noneMatch(tables -> tables.family.equals(family))) {
-                throw added.head()
-                        .position()
-                        .error("MINIMIZE defines " + family + ", so give your own table another name");
+            if (written.contains(family)
+                    && trained.stream().noneMatch(tables -> tables.family().equals(family))) {
+                throw nameIsTaken(added.head().position(), family);
             }
         }
-        return new ProgramText(
+        ProgramText expanded = new ProgramText(
                 List.copyOf(definitions),
                 Optional.empty(),
                 program.loss().or(() -> Optional.of(clause.loss())),
-                program.predict());
+                program.predict(),
+                program.standIns());
+        return options.averages() ? averaged(expanded, trained, written) : expanded;
+    }
+
+    private List<TrainedTables> byLayer(List<TrainedTables> trained, SequencedMap<Slot, Layer> layers) {
+        String variable = indexNames.contains("l") ? "l" : unusedName("k");
+        Set<String> listed = new HashSet<>();
+        List<TrainedTables> runs = new ArrayList<>();
+        for (TrainedTables tables : trained) {
+            Cancellation.pass();
+            if (tables.keyed()) {
+                runs.add(tables);
+            } else if (listed.add(tables.family())) {
+                runs.addAll(tables.familyByLayer(layers, variable));
+            }
+        }
+        return runs;
+    }
+
+    /** A family with keys has no average, since only the rows that a batch names can change. */
+    private ProgramText averaged(ProgramText expanded, List<TrainedTables> trained, Set<String> written) {
+        Map<String, String> liveNames = new LinkedHashMap<>();
+        trained.forEach(tables -> liveNames.put(tables.family(), live(tables.family())));
+        trained.stream().filter(TrainedTables::keyed).forEach(tables -> liveNames.remove(tables.family()));
+        text.setLength(0);
+        text.append(ProgramParser.renamed(
+                expanded.definitions().stream().map(RecursiveDefinition::source).collect(Collectors.joining(",")),
+                liveNames));
+        String comment = "\n-- The averages\n";
+        for (TrainedTables tables : trained) {
+            if (written.contains(live(tables.family()))) {
+                throw nameIsTaken(tables.position(), live(tables.family()));
+            }
+            if (liveNames.containsKey(tables.family())) {
+                define(tables, comment + "$W[0]$P AS ($W_live[0]$X)");
+                define(tables, """
+                        $W[$I:1...]$P AS (
+                            SELECT r, c, p.m + %s * (n.m - p.m) AS m
+                            FROM $W[$I-1]$X p JOIN $W_live[$I]$X n USING (r, c))""", options.shareOfNewest(iteration));
+                comment = "";
+            }
+        }
+        return ProgramParser.parse(expanded.standingInFor(liveNames).printWith(List.of(text.toString())));
+    }
+
+    private static ProgramException nameIsTaken(TextPosition position, String family) {
+        return position.error("MINIMIZE defines " + family + ", so give your own table another name");
     }
 
     private String loss() {
@@ -185,7 +258,7 @@ public final class Minimization {
                 + brackets.stream().skip(1).map(IndexBracket::toString).collect(Collectors.joining());
     }
 
-    private Stream<Trained> definitionsOf(IndexedName name) {
+    private Stream<TrainedTables> definitionsOf(IndexedName name) {
         Cancellation.pass();
         String family = name.family();
         TextPosition position = name.position();
@@ -205,7 +278,7 @@ public final class Minimization {
         return definitions.stream().map(definition -> trained(position, definition));
     }
 
-    private Trained trained(TextPosition position, RecursiveDefinition definition) {
+    private TrainedTables trained(TextPosition position, RecursiveDefinition definition) {
         IndexedName head = definition.head();
         List<IndexBracket> brackets = head.brackets();
         if (brackets.isEmpty()
@@ -231,11 +304,11 @@ public final class Minimization {
             }
         }
         boolean keyed = KEY_SPACE.matcher(definition.text()).find();
-        return new Trained(position, head.family(), patterns.toString(), indices.toString(), keyed);
+        return new TrainedTables(position, head.family(), patterns.toString(), indices.toString(), keyed, Layer.OTHER);
     }
 
     /** Defines the gradients' norm and their clipping, as PyTorch's {@code clip_grad_norm_} does. */
-    private void clipping(List<Trained> trained) {
+    private void clipping(List<TrainedTables> trained) {
         // Keyed tables are left out of the norm. Theirs would need a sum over all their owners before any owner could
         // update.
         String squares = trained.stream()
@@ -253,9 +326,9 @@ public final class Minimization {
                 options.clipNorm());
     }
 
-    private void update(Trained tables) {
+    private void update(TrainedTables tables) {
         String family = tables.family();
-        for (int moment = 1; moment <= momentsOf(options); moment++) {
+        for (int moment = 1; moment <= (orthogonalizes(tables) ? 1 : momentsOf(options)); moment++) {
             define(tables, "%s[0]$P AS (zeros_like($W[0]$X))", moment(family, moment));
         }
         String gradient = gradientOfStep(tables);
@@ -281,15 +354,26 @@ public final class Minimization {
                 %1$s[$I:1...]$P AS (
                     SELECT r, c, %3$s AS m
                     FROM %1$s[$I-1]$X p JOIN %2$s[$I]$X g USING (r, c))""";
-        String rate = options.schedule().text(iteration);
+        String rate = options.rate(tables.layer(), iteration);
         String first = moment(family, 1);
+        if (orthogonalizes(tables)) {
+            define(tables, recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
+            define(tables, "$W_direction[$I:1...]$P AS (%s)", orthogonalized(first + "[$I]$X", gradient + "[$I]$X"));
+            define(
+                    tables,
+                    recurrence,
+                    family,
+                    family + "_direction",
+                    "p.m - %s * sqrt(%d) * g.m".formatted(rate, options.tile()));
+            return;
+        }
         switch (options.optimizer()) {
             case SGD -> define(tables, recurrence, family, gradient, "p.m - " + rate + " * g.m");
             case MOMENTUM -> {
                 define(tables, recurrence, first, gradient, "0.9 * p.m + g.m");
                 define(tables, recurrence, family, first, "p.m - " + rate + " * g.m");
             }
-            case ADAM, ADAMW -> {
+            case ADAM, ADAMW, MUON -> {
                 define(tables, recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
                 define(tables, recurrence, moment(family, 2), gradient, "0.999 * p.m + 0.001 * g.m * g.m");
                 String shrunk = decoupled ? "(1 - %s * %s) * p.m".formatted(rate, options.weightDecay()) : "p.m";
@@ -303,6 +387,17 @@ public final class Minimization {
         }
     }
 
+    /** Muon leaves the other tables to Adam. */
+    private boolean orthogonalizes(TrainedTables tables) {
+        return options.optimizer() == StandardNetwork.Optimizer.MUON
+                && tables.layer().inner();
+    }
+
+    /** Muon's direction, from Nesterov's momentum. Times the root of a tile's side, its elements are about as large as 1. */
+    private String orthogonalized(String momentum, String gradient) {
+        return "orthogonalize(0.9 * %s + 0.1 * %s, %d)".formatted(momentum, gradient, options.tile());
+    }
+
     /**
      * Whether the first batch's gradient is kept as state. Plain descent is linear, so its pending change says all that
      * is needed of that gradient.
@@ -311,11 +406,11 @@ public final class Minimization {
         return options.provisional() && options.optimizer() != StandardNetwork.Optimizer.SGD;
     }
 
-    private String gradientOfStep(Trained tables) {
+    private String gradientOfStep(TrainedTables tables) {
         return tables.family() + (keepsGradient() ? "_averaged" : GRADIENT);
     }
 
-    private void provisionalState(Trained tables) {
+    private void provisionalState(TrainedTables tables) {
         if (tables.keyed()) {
             throw tables.position().error("the provisional update cannot train a table that has key_space rows");
         }
@@ -332,30 +427,35 @@ public final class Minimization {
     }
 
     /** Defines the provisional update. Its guess at a step leaves the optimizer's moments as they were. */
-    private void provisionalUpdate(Trained tables, String family) {
+    private void provisionalUpdate(TrainedTables tables, String family) {
         String gradient = family + "[$I]$X";
-        String direction = switch (options.optimizer()) {
-            case SGD -> byTurn(1, 0.5) + " * " + gradient;
-            case MOMENTUM -> provisionalMoment(tables, 1, 0.9, 1, gradient);
-            case ADAM, ADAMW ->
-                "(%s / (1 - pow(0.9, ($I + 1) / 2))\n        / (sqrt(%s) / sqrt(1 - pow(0.999, ($I + 1) / 2)) + 1e-8)%s)"
+        String direction = orthogonalizes(tables)
+                ? "sqrt(%d) * %s"
                         .formatted(
-                                provisionalMoment(tables, 1, 0.9, 0.1, gradient),
-                                provisionalMoment(tables, 2, 0.999, 0.001, gradient + " * " + gradient),
-                                options.optimizer() == StandardNetwork.Optimizer.ADAMW
-                                        ? "\n        + %s * $W[$I-1]$X".formatted(options.weightDecay())
-                                        : "");
-        };
+                                options.tile(),
+                                orthogonalized(provisionalMoment(tables, 1, 0.9, 0.1, gradient), gradient))
+                : switch (options.optimizer()) {
+                    case SGD -> byTurn(1, 0.5) + " * " + gradient;
+                    case MOMENTUM -> provisionalMoment(tables, 1, 0.9, 1, gradient);
+                    case ADAM, ADAMW, MUON ->
+                        "(%s / (1 - pow(0.9, ($I + 1) / 2))\n        / (sqrt(%s) / sqrt(1 - pow(0.999, ($I + 1) / 2)) + 1e-8)%s)"
+                                .formatted(
+                                        provisionalMoment(tables, 1, 0.9, 0.1, gradient),
+                                        provisionalMoment(tables, 2, 0.999, 0.001, gradient + " * " + gradient),
+                                        options.optimizer() == StandardNetwork.Optimizer.ADAMW
+                                                ? "\n        + %s * $W[$I-1]$X".formatted(options.weightDecay())
+                                                : "");
+                };
         define(
                 tables,
                 "$W_pending[$I:1...]$P AS (\n    -%s * %s\n        - %s * $W_pending[$I-1]$X)",
-                options.schedule().text(iteration),
+                options.rate(tables.layer(), iteration),
                 direction,
                 byTurn(0, keepsGradient() ? 1 : 0.5));
     }
 
     /** Defines a moment that changes in even iterations only, and returns what it would be if it changed in this one. */
-    private String provisionalMoment(Trained tables, int number, double kept, double added, String term) {
+    private String provisionalMoment(TrainedTables tables, int number, double kept, double added, String term) {
         String moment = moment(tables.family(), number);
         define(
                 tables,
@@ -371,7 +471,7 @@ public final class Minimization {
         return "if($I %% 2 = 1, %s, %s)".formatted(odd, even);
     }
 
-    private void define(Trained tables, String format, Object... arguments) {
+    private void define(TrainedTables tables, String format, Object... arguments) {
         String definition = fill(tables, format.formatted(arguments)).indent(4).replaceAll("(?m)^ +$", "");
         text.append(text.isEmpty() ? "\n" : ",\n").append(definition.stripTrailing());
         origins.put(lines + 1, tables.position());
@@ -379,7 +479,7 @@ public final class Minimization {
     }
 
     /** {@code $W} stands for the family, {@code $I} for the iteration, {@code $P} for the patterns and {@code $X} for the indices. */
-    private String fill(Trained tables, String format) {
+    private String fill(TrainedTables tables, String format) {
         return format.replace("$W", tables.family())
                 .replace("$I", iteration)
                 .replace("$P", tables.patterns())

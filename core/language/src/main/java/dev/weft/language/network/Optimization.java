@@ -7,16 +7,77 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
  *
  * @param clipNorm the largest length of all gradients together, or 0 for no limit
  * @param provisional whether a step takes two iterations, so that none of them waits for the gradient of the one before it
+ * @param baseWidth the width at which a layer gets the whole learning rate, and beyond which it gets less, or 0 if all get it
+ * @param averageIterations about how many iterations the average of the weights spans at most, or 0 for no average
+ * @param tile the side of the squares that Muon orthogonalises, or 0 with another optimizer
  */
 public record Optimization(
-        Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional) {
+        Optimizer optimizer,
+        double weightDecay,
+        double clipNorm,
+        RateSchedule schedule,
+        boolean provisional,
+        int baseWidth,
+        int averageIterations,
+        int tile) {
+    public static final int TILE_DEFAULT = 64;
+
+    /** Early in training, the average spans this part of the iterations so far. */
+    private static final int AVERAGED_PART = 10;
+
+    /** With one rate for all tables, and no average. */
+    public Optimization(
+            Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional) {
+        this(
+                optimizer,
+                weightDecay,
+                clipNorm,
+                schedule,
+                provisional,
+                0,
+                0,
+                optimizer == Optimizer.MUON ? TILE_DEFAULT : 0);
+    }
+
     /** The usual optimization, with one step in each iteration. */
     public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule) {
         this(optimizer, weightDecay, clipNorm, schedule, false);
     }
 
     public Optimization withProvisionalUpdate() {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true);
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile);
+    }
+
+    public Optimization withBaseWidth(int width) {
+        return new Optimization(
+                optimizer, weightDecay, clipNorm, schedule, provisional, width, averageIterations, tile);
+    }
+
+    public Optimization averagedOver(int iterations) {
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile);
+    }
+
+    public boolean averages() {
+        return averageIterations > 0;
+    }
+
+    boolean treatsAllTablesAlike() {
+        return baseWidth == 0 && optimizer != Optimizer.MUON;
+    }
+
+    /**
+     * A layer's rate in the recursive language. Adam and Muon move every weight about as far, and mostly in concert, so a
+     * unit's sum would move in proportion to its number of terms.
+     */
+    String rate(Layer layer, String iteration) {
+        boolean wide = baseWidth > 0 && layer.width() > baseWidth;
+        return schedule.text(iteration) + (wide ? " * %d / %d".formatted(baseWidth, layer.width()) : "");
+    }
+
+    /** The share that an iteration's weights get in the average, in the recursive language. */
+    String shareOfNewest(String iteration) {
+        return "greatest(1e0 / %d, %de0 / (%s + %d))"
+                .formatted(averageIterations, AVERAGED_PART, iteration, AVERAGED_PART - 1);
     }
 
     public static Optimization of(Optimizer optimizer, double weightDecay) {
@@ -25,7 +86,9 @@ public record Optimization(
 
     public enum DecayShape {
         COSINE,
-        LINEAR
+        LINEAR,
+        /** As one over the root of the iterations, which needs no last iteration to aim for. */
+        ROOT
     }
 
     /**
@@ -44,13 +107,14 @@ public record Optimization(
                 rate += " * least(1, %s / %de0)".formatted(iteration, warmupIterations);
             }
             if (decayIterations > 0) {
-                String progress = "least(1, greatest(0, %s - %d) / %de0)"
-                        .formatted(iteration, warmupIterations + 1L, decayIterations);
-                String left = switch (decayShape) {
-                    case COSINE -> "(1 + cos(pi() * %s)) / 2".formatted(progress);
-                    case LINEAR -> "(1 - %s)".formatted(progress);
+                String progress =
+                        "greatest(0, %s - %d) / %de0".formatted(iteration, warmupIterations + 1L, decayIterations);
+                rate += switch (decayShape) {
+                    case COSINE ->
+                        " * (%1$s + (1 - %1$s) * (1 + cos(pi() * least(1, %2$s))) / 2)".formatted(decayTo, progress);
+                    case LINEAR -> " * (%1$s + (1 - %1$s) * (1 - least(1, %2$s)))".formatted(decayTo, progress);
+                    case ROOT -> " * greatest(%s, 1 / sqrt(1 + %s))".formatted(decayTo, progress);
                 };
-                rate += " * (%s + (1 - %s) * %s)".formatted(decayTo, decayTo, left);
             }
             return rate;
         }

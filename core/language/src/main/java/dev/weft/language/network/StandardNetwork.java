@@ -1,10 +1,14 @@
 package dev.weft.language.network;
 
+import dev.weft.language.ExtraInputs;
+import dev.weft.language.Signature;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.language.syntax.RecursiveDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -45,7 +49,8 @@ public final class StandardNetwork {
         SGD,
         MOMENTUM,
         ADAM,
-        ADAMW
+        ADAMW,
+        MUON
     }
 
     /**
@@ -120,9 +125,12 @@ public final class StandardNetwork {
 
     /** The forward pass with the optimizer written out, so that it needs no options beside it. */
     public static String text(Options options) {
+        var keys = Collections.nCopies(options.embedding().inputs(), new ExtraInputs.Keys(Optional.empty(), 1));
+        var anySizes = new Signature(2, 2, 2, 0, Map.of(LEARNING_RATE, 1.0), new ExtraInputs(keys, List.of()));
         return Minimization.expand(
                 ProgramParser.parse(forwardPass(options)),
                 options.optimization(),
+                anySizes,
                 program -> program.printWith(program.definitions().stream()
                         .map(RecursiveDefinition::source)
                         .toList()));
@@ -223,11 +231,19 @@ public final class StandardNetwork {
                         .map(layer -> "l = " + layer)
                         .collect(Collectors.joining(" OR ", " / if(", ", " + blockEnds.size() + ", 1)"));
         return switch (design.initialWeights()) {
-            case AUTO -> gain + " / " + inputs + shared;
+            case AUTO -> gain + " / " + inputs + shared + narrowed();
             case HE -> "2e0 / " + inputs;
             case LECUN -> "1e0 / " + inputs;
             case XAVIER -> "2e0 / (%s + %s)".formatted(inputs, outputs);
         };
+    }
+
+    /** A wide last layer starts smaller, so that what the layer before it learns moves the outputs no further than at the base width. */
+    private String narrowed() {
+        int base = options.optimization().baseWidth();
+        return base > 0 && layers > 1 && options.hidden().getLast() > base
+                ? " * if(l < $L, 1, %de0 / %d)".formatted(base, options.hidden().getLast())
+                : "";
     }
 
     private void normalizationState(String family, int value) {

@@ -18,6 +18,7 @@ public enum MatrixFunction {
     L2_NORMALIZE(1),
     COLUMNS(1, 2),
     PAD_COLUMNS(1, 2),
+    ORTHOGONALIZE(1, 1),
     /** It takes more than two tables as well. */
     CONCAT(2);
 

@@ -7,15 +7,18 @@ import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
  * <pre>
- * program    := definition (',' definition)* minimize? ('LOSS' indexed)? ('PREDICT' indexed)? ';'?
+ * program    := definition (',' definition)* minimize? ('LOSS' indexed)? predict? ';'?
+ * predict    := 'PREDICT' indexed ('USING' name 'FOR' name (',' name 'FOR' name)*)?
  * minimize   := 'MINIMIZE' indexed 'OVER' name (',' name)*
  * definition := indexed 'AS' '(' (query | expression) ')'
  * indexed    := name ('[' (expression | (name ':')? expression '...' expression?) ']')*
@@ -60,6 +63,24 @@ public final class ProgramParser {
         return parser.program();
     }
 
+    /** Gives some families new names, wherever they stand with an index. */
+    public static String renamed(String text, Map<String, String> newNames) {
+        TextCursor cursor = new TextCursor(text);
+        StringBuilder result = new StringBuilder();
+        int copied = 0;
+        while (!cursor.atEnd()) {
+            int start = cursor.offset();
+            String name = cursor.word();
+            if (name.isEmpty()) {
+                cursor.skip();
+            } else if (newNames.containsKey(name) && cursor.peek() == '[') {
+                result.append(text, copied, start).append(newNames.get(name));
+                copied = start + name.length();
+            }
+        }
+        return result.append(text, copied, text.length()).toString();
+    }
+
     private ProgramText program() {
         List<RecursiveDefinition> definitions = new ArrayList<>();
         do {
@@ -69,6 +90,8 @@ public final class ProgramParser {
                 cursor.accept("minimize") ? Optional.of(minimize()) : Optional.empty();
         Optional<IndexedName> loss = cursor.accept("loss") ? Optional.of(indexed()) : Optional.empty();
         Optional<IndexedName> predict = cursor.accept("predict") ? Optional.of(indexed()) : Optional.empty();
+        SequencedMap<String, String> standIns =
+                predict.isPresent() && cursor.accept("using") ? standIns() : new LinkedHashMap<>();
         cursor.accept(';');
         if (!cursor.atEnd()) {
             String expected = predict.isPresent()
@@ -78,7 +101,23 @@ public final class ProgramParser {
                             : minimize.isPresent() ? "',', LOSS, PREDICT or " : "',', MINIMIZE, LOSS, PREDICT or ";
             throw cursor.position().error("expected " + expected + "the end of the program");
         }
-        return new ProgramText(List.copyOf(definitions), minimize, loss, predict);
+        return new ProgramText(List.copyOf(definitions), minimize, loss, predict, standIns);
+    }
+
+    private SequencedMap<String, String> standIns() {
+        SequencedMap<String, String> standIns = new LinkedHashMap<>();
+        do {
+            TextPosition position = cursor.position();
+            String standIn = cursor.word();
+            String family = cursor.accept("for") ? cursor.word() : "";
+            if (family.isEmpty()) {
+                throw position.error("expected two names without indices, as in USING w_average FOR w");
+            }
+            if (standIns.put(family, standIn) != null) {
+                throw position.error(family + " is named twice after FOR");
+            }
+        } while (cursor.accept(','));
+        return standIns;
     }
 
     private ProgramText.Minimize minimize() {

@@ -49,6 +49,10 @@ record DerivativeRules(MatrixAlgebra algebra) {
                 List.of(new Rule(
                         x,
                         g -> algebra.columns(spread(g, node), -offset, x.cols().length())));
+            case MatrixOperation.Orthogonalized(var x, var _) ->
+                List.of(new Rule(x, _ -> {
+                    throw new ArithmeticException("orthogonalize has no gradient; put it inside stop_gradient");
+                }));
             case MatrixOperation.Reduced(var fold, var over, var x) ->
                 List.of(new Rule(x, g -> fold == Fold.SUM ? g : shareAmongMaxima(g, over, x, node)));
         };

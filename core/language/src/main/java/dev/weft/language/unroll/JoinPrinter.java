@@ -212,7 +212,9 @@ final class JoinPrinter {
                         : "SELECT 0 AS r, c, %s AS m FROM %s GROUP BY c"
                                 .formatted(aggregate.formatted("col"), table(operand));
             }
-            // Which blocks a column lies in depends on their shape, so this one step has no join to stand for it.
+            case MatrixOperation.Orthogonalized(var operand, int side) ->
+                "orthogonalize(%s, %d)".formatted(table(operand), side);
+            // Which blocks a column lies in depends on their shape, so this step too has no join to stand for it.
             case MatrixOperation.Columns(var operand, int offset) -> {
                 int count = node.cols().length();
                 int more = count - operand.cols().length();

@@ -165,6 +165,13 @@ final class MatrixAlgebra {
         return node(new MatrixOperation.Columns(operand, offset), operators.columns(valueOf(operand), offset, count));
     }
 
+    MatrixNode orthogonalized(MatrixNode operand, int side) {
+        MatrixValue input = operators.stored(valueOf(operand));
+        return node(
+                new MatrixOperation.Orthogonalized(operand, side),
+                operators.add(new Operator.Orthogonalize(input.stored(), input.operator(), side)));
+    }
+
     MatrixNode rowSums(MatrixNode operand) {
         return reduce(Fold.SUM, Axis.COLS, operand);
     }

@@ -43,6 +43,8 @@ sealed interface MatrixOperation {
     /** A slice of the operand's columns if they are more than the node has, and otherwise all of them between zeros. */
     record Columns(MatrixNode operand, int offset) implements MatrixOperation {}
 
+    record Orthogonalized(MatrixNode operand, int side) implements MatrixOperation {}
+
     /** The value of {@code result}, but with rules of differentiation of its own. With none, no gradient passes it. */
     record Composite(MatrixNode result, List<Rule> rules) implements MatrixOperation {}
 
@@ -61,6 +63,7 @@ sealed interface MatrixOperation {
             case Product product -> List.of(product.left(), product.right());
             case Transposed transposed -> List.of(transposed.operand());
             case Reduced reduced -> List.of(reduced.operand());
+            case Orthogonalized tiles -> List.of(tiles.operand());
             case Columns columns -> List.of(columns.operand());
             case Composite composite -> List.of(composite.result());
         };

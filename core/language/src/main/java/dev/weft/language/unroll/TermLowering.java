@@ -1,12 +1,15 @@
 package dev.weft.language.unroll;
 
+import dev.weft.language.Shape;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.FromItem;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Term;
 import dev.weft.language.unroll.MatrixValue.Extent;
+import dev.weft.tensor.product.OrthogonalTiles;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Turns the terms of one pass of a query into nodes.
@@ -126,8 +129,26 @@ record TermLowering(
                 }
                 yield algebra.columns(x, -before, Math.addExact(x.cols().length(), Math.addExact(before, after)));
             }
+            case ORTHOGONALIZE -> orthogonalized(call, x);
             case CONCAT -> concat(call.position(), operands);
         };
+    }
+
+    private MatrixNode orthogonalized(Term.Call call, MatrixNode table) {
+        int side = call.numbers().getFirst().integer(instance.variables());
+        if (side < 2 || side > OrthogonalTiles.SIDE_MAX || Integer.bitCount(side) != 1) {
+            throw iteration.error(
+                    call.position(),
+                    instance,
+                    "a tile's side must be a power of two from 2 to %d, not %d"
+                            .formatted(OrthogonalTiles.SIDE_MAX, side));
+        }
+        if (Stream.of(table.rows(), table.cols())
+                .anyMatch(axis -> axis.batched() || axis.length() == Shape.KEY_SPACE)) {
+            throw iteration.error(
+                    call.position(), instance, "orthogonalize cannot take a table with a row for each example or key");
+        }
+        return iteration.algebra().orthogonalized(table, side);
     }
 
     /** Puts tables side by side, by padding each with zeros to its place and adding them up. */

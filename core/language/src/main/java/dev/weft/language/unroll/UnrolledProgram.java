@@ -1,5 +1,6 @@
 package dev.weft.language.unroll;
 
+import dev.weft.language.Cancellation;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator;
 import dev.weft.language.OperatorGraph;
@@ -11,6 +12,7 @@ import dev.weft.language.Signature;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.language.TableVersionRef;
+import dev.weft.language.bind.Binder;
 import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.Template;
@@ -42,6 +44,7 @@ public final class UnrolledProgram implements Program {
             .thenComparing(slot -> slot.indices().toArray(Integer[]::new), Arrays::compare);
 
     private final Signature signature;
+    private final Map<String, String> standIns;
     private final TemplateIndex templateIndex;
     private final IterationRanges iterationRanges;
     private final boolean derives;
@@ -51,7 +54,9 @@ public final class UnrolledProgram implements Program {
     private final Map<Long, Step> steps = new HashMap<>();
     private final Map<Step, Step> distinctSteps = new HashMap<>();
 
-    public UnrolledProgram(List<Template> templates, Signature signature) {
+    public UnrolledProgram(ProgramText text, Signature signature) {
+        List<Template> templates = Binder.bind(text, signature);
+        this.standIns = text.standIns();
         this.signature = signature;
         UnrollBudget budget = new UnrollBudget();
         templateIndex = new TemplateIndex(templates);
@@ -65,6 +70,10 @@ public final class UnrolledProgram implements Program {
         keyedLowering = lowerKeys();
         for (IterationRange iterationRange : iterationRanges.ranges()) {
             iterationRange.past().forEach((target, position) -> requireSteadyShape(iterationRange, target, position));
+            if (!standIns.isEmpty()) {
+                requireStandIns(
+                        iterationRange.first(), text.predict().orElseThrow().position());
+            }
             if (iterationRange.first() > 0) {
                 clause(LOSS)
                         .ifPresent(position ->
@@ -222,7 +231,37 @@ public final class UnrolledProgram implements Program {
         if (KeyedLowering.spansKeys(step.operators().get(step.result().orElseThrow()))) {
             throw clause(PREDICT).orElseThrow().error("it has an axis over all keys");
         }
-        return keyedLowering.split(step);
+        List<Operator> operators =
+                step.operators().stream().map(this::withStandIn).toList();
+        return keyedLowering.split(new Step(operators, step.state(), step.result()));
+    }
+
+    private Operator withStandIn(Operator operator) {
+        return operator instanceof Operator.Read(var shape, Slot(var family, var indices))
+                        && standIns.containsKey(family)
+                ? new Operator.Read(shape, new Slot(standIns.get(family), indices))
+                : operator;
+    }
+
+    /** Each table that PREDICT is to do without must have a stand-in of its shape, in the same version. */
+    private void requireStandIns(long version, TextPosition position) {
+        Step step = step(version);
+        Map<Slot, Shape> shapes = new HashMap<>();
+        step.state()
+                .forEach((slot, id) -> shapes.put(slot, step.operators().get(id).shape()));
+        standIns.forEach((family, standIn) -> {
+            Cancellation.pass();
+            List<Slot> slots = shapes.keySet().stream()
+                    .filter(slot -> slot.family().equals(family))
+                    .toList();
+            if (slots.isEmpty()
+                    || !slots.stream()
+                            .allMatch(slot -> shapes.get(slot).equals(shapes.get(new Slot(standIn, slot.indices()))))) {
+                throw position.error(
+                        "%s cannot be used for %s: both must be state with the same indices and shapes, and without key_space rows"
+                                .formatted(standIn, family));
+            }
+        });
     }
 
     private static Step extract(

@@ -73,6 +73,7 @@ final class Float64Interpreter {
                 (row, col) -> col + offset >= 0 && col + offset < valueOf(input)[0].length
                         ? valueOf(input)[row][col + offset]
                         : 0;
+            case Operator.Orthogonalize _ -> throw new IllegalArgumentException("it has no gradient to check");
             case Operator.Lookup lookup -> product(keys.get(lookup.input()), state.get(lookup.slot()));
             case Operator.Product product ->
                 product(

@@ -5,6 +5,8 @@ import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.network.StandardNetwork.Options;
 import dev.weft.language.network.StandardNetwork.Task;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.product.OrthogonalTiles;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -85,9 +87,41 @@ final class ReferenceNetwork {
     }
 
     void update(Slot slot, double[][] gradient, int iteration) {
-        for (int row = 0; row < gradient.length; row++) {
-            updateRow(state, slot, row, gradient[row], options.optimization(), learningRate, iteration);
+        Optimization optimization = options.optimization();
+        int layer = slot.family().equals("weights") ? slot.indices().getFirst() : 1;
+        double rate = layer > 1 && optimization.baseWidth() > 0
+                ? learningRate
+                        * Math.min(
+                                1,
+                                (double) optimization.baseWidth()
+                                        / options.hidden().get(layer - 2))
+                : learningRate;
+        if (optimization.optimizer() == Optimizer.MUON
+                && layer > 1
+                && layer <= options.hidden().size()) {
+            double[][] decayed = Run.combine(
+                    gradient, state.get(slot), (slope, value) -> slope + optimization.weightDecay() * value);
+            updateByMuon(slot, decayed, rate, optimization.tile());
+            return;
         }
+        for (int row = 0; row < gradient.length; row++) {
+            updateRow(state, slot, row, gradient[row], optimization, rate, iteration);
+        }
+    }
+
+    private void updateByMuon(Slot slot, double[][] gradient, double rate, int tile) {
+        Slot moment = new Slot("weights_moment1", slot.indices());
+        state.put(moment, Run.combine(state.get(moment), gradient, (old, slope) -> 0.9 * old + 0.1 * slope));
+        Matrix direction =
+                Run.matrix(Run.combine(state.get(moment), gradient, (now, slope) -> 0.9 * now + 0.1 * slope));
+        OrthogonalTiles.apply(direction, tile, direction);
+        double[][] values = state.get(slot);
+        state.put(
+                slot,
+                Run.table(
+                        direction.rows(),
+                        direction.cols(),
+                        (row, col) -> values[row][col] - rate * Math.sqrt(tile) * direction.get(row, col)));
     }
 
     static void updateRow(
@@ -108,7 +142,7 @@ final class ReferenceNetwork {
             double direction = switch (optimization.optimizer()) {
                 case SGD -> slope;
                 case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
-                case ADAM, ADAMW -> {
+                case ADAM, ADAMW, MUON -> {
                     first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
                     second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
                     double mean = first[row][col] / (1 - Math.pow(0.9, iteration));

@@ -167,7 +167,8 @@ final class StandardNetworkTest {
     }
 
     static Stream<Options> networksOfTheFirstRelease() {
-        return networks().stream().filter(options -> options.optimization().optimizer() != Optimizer.ADAMW);
+        return networks().stream()
+                .filter(options -> options.optimization().optimizer().compareTo(Optimizer.ADAM) <= 0);
     }
 
     /** 13 rows, so that dividing by the size of the batch rounds. */

@@ -12,6 +12,7 @@ import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Formula;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -228,6 +229,7 @@ public final class Estimator {
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
             case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
+            case Work.Orthogonalize(int side) -> OrthogonalTiles.flopsPerElement(side) * written;
             case Work.RequestVectors _ -> 0;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
         };

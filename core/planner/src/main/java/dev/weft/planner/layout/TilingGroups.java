@@ -26,6 +26,7 @@ public final class TilingGroups {
                         joinIfAlike(operators, id, input);
                     }
                 }
+                case Operator.Orthogonalize tiles -> joinIfAlike(operators, id, tiles.input());
                 case Operator.Batch _,
                         Operator.Lookup _,
                         Operator.Columns _,

@@ -149,7 +149,7 @@ public final class OperatorPlacement {
      */
     private void place(int id) {
         switch (operators.get(id)) {
-            case Operator.Read _, Operator.Batch _ -> {}
+            case Operator.Read _, Operator.Batch _, Operator.Orthogonalize _ -> {}
             case Operator.Lookup lookup -> settle(id, KeyPlacement.lookups(lookup, layout));
             case Operator.Apply apply -> placeApply(id, apply);
             case Operator.Product product -> settle(id, productBoxes(id, product));

@@ -29,6 +29,7 @@ final class Operands {
                         reduce.over() == Operator.Axis.ROWS
                                 ? new Rect(box.inner(), result.cols())
                                 : new Rect(result.rows(), box.inner()));
+            case Operator.Orthogonalize _ -> List.of(result);
             case Operator.Transpose _ -> List.of(result.transpose());
             case Operator.Columns(var _, int input, int offset) -> {
                 // A box that holds only padding reads the nearest column, since an operand cannot be empty.

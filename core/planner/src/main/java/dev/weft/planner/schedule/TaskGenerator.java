@@ -221,6 +221,7 @@ final class TaskGenerator {
                     Operator.Reduce _,
                     Operator.Transpose _,
                     Operator.Columns _ -> {}
+            case Operator.Orthogonalize tiles -> rows = Rects.pieces(result.rows(), tiles.side());
             case Operator.Apply apply
             when !apply.shape().batched() ->
                 rows = Rects.pieces(
@@ -308,6 +309,7 @@ final class TaskGenerator {
             case Operator.Apply apply -> new Work.Compute(apply);
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
+            case Operator.Orthogonalize tiles -> new Work.Orthogonalize(tiles.side());
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
             when density(product.left()) < 1 ->
@@ -349,14 +351,16 @@ final class TaskGenerator {
      * result will.
      */
     private Optional<Integer> overwritable(int id) {
-        if (!(operators.get(id) instanceof Operator.Apply apply) || placement.isFree(id)) {
+        Operator operator = operators.get(id);
+        if (!(operator instanceof Operator.Apply || operator instanceof Operator.Orthogonalize)
+                || placement.isFree(id)) {
             return Optional.empty();
         }
-        return apply.inputs().stream()
+        return operator.inputs().stream()
                 .filter(input -> !placement.isFree(input)
                         && !(operators.get(input) instanceof Operator.Read)
                         && !leaving.contains(input)
-                        && shape(input).equals(apply.shape())
+                        && shape(input).equals(operator.shape())
                         && placement.consumers(input).size() == 1
                         && new HashSet<>(placement.tiles(input)).containsAll(placement.tiles(id)))
                 .findFirst();

@@ -114,7 +114,7 @@ final class TaskPositions {
 
     private Granularity granularityOf(Operator operator) {
         return switch (operator) {
-            case Operator.Read _, Operator.Transpose _, Operator.Lookup _ -> Granularity.ONCE;
+            case Operator.Read _, Operator.Transpose _, Operator.Orthogonalize _, Operator.Lookup _ -> Granularity.ONCE;
             case Operator.Batch _ -> Granularity.GROUP;
             case Operator.Apply _, Operator.Columns _ ->
                 operator.shape().batched() ? Granularity.MICRO_BATCH : Granularity.ONCE;

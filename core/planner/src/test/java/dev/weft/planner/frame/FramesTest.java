@@ -158,7 +158,8 @@ final class FramesTest {
                         case Operator.Lookup lookup -> lookup.slot();
                         case Operator.Product _ -> "product " + operator.inputs();
                         case Operator.Apply apply -> describe(apply.formula()) + " " + operator.inputs();
-                        case Operator.Reduce _, Operator.Transpose _, Operator.Columns _ -> operator;
+                        case Operator.Reduce _, Operator.Orthogonalize _, Operator.Transpose _, Operator.Columns _ ->
+                            operator;
                     });
         }
         return lines;

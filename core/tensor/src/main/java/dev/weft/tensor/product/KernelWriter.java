@@ -227,6 +227,11 @@ final class KernelWriter {
         code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
     }
 
+    /** Pushes a vector times a float variable. */
+    void pushScaled(int vector, int factor) {
+        code.aload(vector).fload(factor).invokevirtual(FLOAT_VECTOR, "mul", MethodTypeDesc.of(FLOAT_VECTOR, CD_float));
+    }
+
     /** Pushes a vector with +0 in the lanes whose magnitude is below a float variable. */
     void pushFlushed(int vector, int smallest) {
         code.aload(vector).fconst_0();

@@ -39,6 +39,8 @@ final class JitDirectives {
              "-dev/weft/tensor/*.loop*",
              "-dev/weft/tensor/product/NonZeroTerms.markNonZeros",
              "-dev/weft/tensor/fold/Folds.*Row",
+             "-dev/weft/tensor/product/OrthogonalTiles.largest",
+             "-dev/weft/tensor/product/OrthogonalTiles.scale",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/product/Generated*.*",

@@ -3,7 +3,6 @@ package dev.weft.acceptance.programs;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Signature;
 import dev.weft.language.TableVersionRef;
-import dev.weft.language.bind.Binder;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
 import dev.weft.language.syntax.ProgramParser;
@@ -76,8 +75,7 @@ final class PlainQueries {
         Map<TextPosition, RecursiveDefinition> definitions = text.definitions().stream()
                 .collect(Collectors.toMap(each -> each.head().position(), each -> each));
         SequencedMap<TableVersionRef, String> queries = new LinkedHashMap<>();
-        for (UnrolledProgram.Table table :
-                new UnrolledProgram(Binder.bind(text, signature), signature).tables(iteration)) {
+        for (UnrolledProgram.Table table : new UnrolledProgram(text, signature).tables(iteration)) {
             Template template = table.template();
             RecursiveDefinition definition = definitions.get(template.position());
             if (definition != null && template.query().sources().stream().noneMatch(FromItem.Batch.class::isInstance)) {

@@ -37,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,9 +172,15 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
                             .filter(tensor -> keyed.stream().noneMatch(rows -> rows.owns(tensor)))
                             .toList(),
                     all);
+            Set<Parameter> ofOptimizer =
+                    all.stream().filter(Parameter::optimizers).collect(Collectors.toCollection(LinkedHashSet::new));
             for (Safetensors.Tensor tensor : head.tensors()) {
                 if (matched.containsKey(tensor)) {
-                    writer.add(matched.get(tensor), band -> tensor.element().read(file, band));
+                    Parameter parameter = matched.get(tensor);
+                    Parameter live = parameter.live();
+                    writer.add(
+                            ofOptimizer.remove(live) ? List.of(parameter, live) : List.of(parameter),
+                            band -> tensor.element().read(file, band));
                 } else {
                     keyed.stream()
                             .filter(rows -> rows.owns(tensor))
@@ -183,8 +190,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
                 }
             }
             keyed.forEach(writer::add);
-            for (Parameter moment : all.stream().filter(Parameter::optimizers).toList()) {
-                writer.add(moment, Matrix::clear);
+            for (Parameter moment : ofOptimizer) {
+                writer.add(List.of(moment), Matrix::clear);
             }
             return writer.finish(model.program());
         }

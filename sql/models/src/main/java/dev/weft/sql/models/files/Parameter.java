@@ -2,6 +2,7 @@ package dev.weft.sql.models.files;
 
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
+import dev.weft.language.network.Minimization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.training.model.Model;
@@ -12,7 +13,7 @@ import java.util.stream.Collectors;
 /**
  * One matrix of a version.
  *
- * @param optimizers whether it is a moment of the optimizer that MINIMIZE applies, which files leave out
+ * @param optimizers whether it is state of the optimizer that MINIMIZE applies, which files leave out
  */
 record Parameter(Slot slot, Shape shape, boolean optimizers) {
     private static final long BAND_BYTES = 16 << 20;
@@ -31,6 +32,11 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
     static boolean isOptimizers(Model model, Slot slot) {
         return model.options().optimization().isPresent()
                 && model.optimizerState().contains(slot.family());
+    }
+
+    /** The matrix of which this one is the average, if the model keeps averages. */
+    Parameter live() {
+        return new Parameter(new Slot(Minimization.live(slot.family()), slot.indices()), shape, true);
     }
 
     /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */

@@ -51,8 +51,9 @@ final class VersionWriter implements AutoCloseable {
         startFile();
     }
 
-    void add(Parameter parameter, Rows rows) throws IOException {
-        for (Rect band : parameter.bands(block.rows())) {
+    /** Gives the same values to some matrices of one shape. */
+    void add(List<Parameter> alike, Rows rows) throws IOException {
+        for (Rect band : alike.getFirst().bands(block.rows())) {
             if (fileBytes >= FILE_BYTES) {
                 parts.add(file.finish());
                 startFile();
@@ -61,9 +62,11 @@ final class VersionWriter implements AutoCloseable {
                 Matrix values =
                         Matrix.allocate(arena, band.rows().length(), band.cols().length());
                 rows.fill(values);
-                file.add(parameter.slot(), band, values);
+                for (Parameter parameter : alike) {
+                    file.add(parameter.slot(), band, values);
+                }
             }
-            fileBytes += band.bytes();
+            fileBytes += band.bytes() * alike.size();
         }
     }
 

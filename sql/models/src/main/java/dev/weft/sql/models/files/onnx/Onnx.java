@@ -108,6 +108,8 @@ public final class Onnx {
             case Operator.Apply apply -> elementwise(apply);
             case Operator.Reduce reduce ->
                 reduce(reduce.fold(), reduce.over() == Operator.Axis.ROWS ? 0 : 1, values.get(reduce.input()));
+            case Operator.Orthogonalize _ ->
+                throw ModelException.invalid("ONNX has nothing like orthogonalize, which this model's PREDICT calls");
             case Operator.Columns columns -> columns(columns);
             case Operator.Transpose transpose -> graph.apply("Transpose", values.get(transpose.input()));
         };
