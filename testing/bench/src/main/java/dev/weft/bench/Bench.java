@@ -21,6 +21,7 @@ import picocli.CommandLine;
             Night.class,
             SmallJobs.class,
             Flights.class,
+            Learning.class,
             Planning.class,
             Simulate.class,
             ReportCommand.class,
