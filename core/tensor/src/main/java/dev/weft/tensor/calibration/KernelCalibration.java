@@ -12,6 +12,7 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.wire.MatrixCodec;
@@ -128,6 +129,8 @@ public final class KernelCalibration {
             Products.packLeft(wholeVectors, false, true, buffer);
         });
         exercises.add(() -> Products.packRight(x, false, buffer));
+        Rect corner = Rect.of(17, 20);
+        exercises.add(() -> OrthogonalTiles.apply(x.window(corner), 32, out.window(corner)));
         exercises.add(() -> Products.packRight(x, true, buffer));
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
         Matrix line = Matrix.zeros(1, 150);

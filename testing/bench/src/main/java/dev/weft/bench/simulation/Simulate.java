@@ -82,6 +82,17 @@ public final class Simulate implements Runnable {
             description = "The provisional update. An iteration then has half of the batch, and two make a step.")
     boolean provisional;
 
+    @CommandLine.Option(
+            names = "--optimizer",
+            description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Optimizer optimizer = Optimizer.SGD;
+
+    @CommandLine.Option(names = "--muon-tile", description = "Default: ${DEFAULT-VALUE}.")
+    int muonTile = 128;
+
+    @CommandLine.Option(names = "--average-iterations", description = "Above 0, the weights are averaged too.")
+    int averageIterations;
+
     @CommandLine.Option(names = "--geometry", description = "Such as 'micro_batch = 64'.")
     String geometry = "";
 
@@ -148,7 +159,15 @@ public final class Simulate implements Runnable {
     }
 
     private Optimization optimization() {
-        return new Optimization(Optimizer.SGD, 0, clips ? 1 : 0, Optimization.RateSchedule.CONSTANT, provisional);
+        return new Optimization(
+                optimizer,
+                0,
+                clips ? 1 : 0,
+                Optimization.RateSchedule.CONSTANT,
+                provisional,
+                0,
+                averageIterations,
+                optimizer == Optimizer.MUON ? muonTile : 0);
     }
 
     private int workers() {
