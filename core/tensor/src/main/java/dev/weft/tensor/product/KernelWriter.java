@@ -28,6 +28,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.Vector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -271,6 +272,19 @@ final class KernelWriter {
     /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */
     void keepLoadsInOrder() {
         code.invokestatic(VAR_HANDLE, "acquireFence", MTD_void);
+    }
+
+    /** Pushes the difference of two variables' ints, converted to floats. */
+    void pushDifferenceAsFloats(int first, int second) {
+        ClassDesc conversion = describe(VectorOperators.Conversion.class);
+        code.aload(first).aload(second).invokevirtual(INT_VECTOR, "sub", MethodTypeDesc.of(INT_VECTOR, VECTOR));
+        code.getstatic(describe(VectorOperators.class), "I2F", conversion).iconst_0();
+        code.invokevirtual(INT_VECTOR, "convert", MethodTypeDesc.of(VECTOR, conversion, CD_int)).checkcast(FLOAT_VECTOR);
+    }
+
+    /** Calls a method such as {@code add} on the floats on the stack, with those of a variable. */
+    void combine(String method, int vector) {
+        code.aload(vector).invokevirtual(FLOAT_VECTOR, method, MethodTypeDesc.of(FLOAT_VECTOR, VECTOR));
     }
 
     /** Replaces a, b and c on the stack with {@code a * b + c}. */
