@@ -36,7 +36,7 @@ public final class KernelCalibration {
      * Until C2 has compiled a loop, each vector in it is an object. So a kernel that allocates less than this has been
      * compiled, on any machine.
      */
-    private static final int GARBAGE_BYTES_MAX = 4096;
+    private static final int GARBAGE_BYTES_MAX = 16_384;
 
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final double[] KEY = {1};
@@ -68,7 +68,19 @@ public final class KernelCalibration {
         int m = 96;
         int k = 512;
         int n = 192;
-        Runnable product = product(m, k, n, false, Summation.FLOAT32);
+        return 2e9 * m * k * n / medianNanos(product(m, k, n, false, Summation.FLOAT32));
+    }
+
+    /** Works like {@link #measureFlops}, for a product of 8-bit integers with their scales. */
+    public static double measureIntegerOperations() {
+        warmUp();
+        int m = 128;
+        int k = 1024;
+        int n = 256;
+        return 2e9 * m * k * n / medianNanos(IntegerExercises.product(m, k, n));
+    }
+
+    private static long medianNanos(Runnable product) {
         long[] nanos = new long[1000];
         int runs = 0;
         for (long end = System.nanoTime() + MEASURE_NANOS;
@@ -78,7 +90,7 @@ public final class KernelCalibration {
             nanos[runs++] = System.nanoTime() - start;
         }
         Arrays.sort(nanos, 0, runs);
-        return 2e9 * m * k * n / nanos[runs / 2];
+        return nanos[runs / 2];
     }
 
     private static void exerciseUntilCompiled() {
@@ -152,6 +164,7 @@ public final class KernelCalibration {
                 new Formula.Unary(UnaryFunction.BFLOAT16, new Formula.Unary(UnaryFunction.RELU, formula))));
         exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
         exercises.add(() -> Folds.allFinite(x));
+        exercises.addAll(IntegerExercises.all());
         return exercises;
     }
 
@@ -229,13 +242,13 @@ public final class KernelCalibration {
         return matrix;
     }
 
-    private static Matrix filled(int rows, int cols) {
+    static Matrix filled(int rows, int cols) {
         Matrix matrix = Matrix.zeros(rows, cols);
         matrix.data().fill((byte) 0x3e);
         return matrix;
     }
 
-    private static MemorySegment bytes(long size) {
+    static MemorySegment bytes(long size) {
         return Arena.ofAuto().allocate(size, Matrix.ALIGNMENT);
     }
 }

@@ -13,13 +13,15 @@ import jdk.incubator.vector.IntVector;
  *
  * <p>The left operand lies row by row. The right one lies in panels of {@link #PANEL} columns, each of which has its columns' first four
  * terms, then their next four, and so on. Depths and widths are one to four times {@link #PANEL}, and rows are taken in a few heights. So there
- * are at most 96 shapes, which bounds the memory that their code takes.
+ * are at most 51 shapes, whose code takes half a megabyte each.
  */
 public final class OneDnn {
     static final int PANEL = 64;
+    static final int SIDE = 4 * PANEL;
 
     private static final int NARROW_PANEL = 8;
     private static final int[] HEIGHTS = {128, 96, 64, 32, 16, 8};
+    private static final int[] HEIGHTS_AT_EDGES = {128, 32, 8};
     private static final Scratch COPY = new Scratch();
 
     private record Shape(int rows, int depth, int cols) {}
@@ -56,7 +58,7 @@ public final class OneDnn {
     }
 
     private String implementation() {
-        return primitive(HEIGHTS[0], 4 * PANEL, 4 * PANEL).implementation();
+        return primitive(HEIGHTS[0], SIDE, SIDE).implementation();
     }
 
     /** The library's name for the instructions that it uses, such as {@code avx2}. */
@@ -87,7 +89,7 @@ public final class OneDnn {
     public void multiply(long left, long right, int rows, int depth, int cols, long sums) {
         int lowest = HEIGHTS[HEIGHTS.length - 1];
         long row = 0;
-        for (int height : HEIGHTS) {
+        for (int height : depth == SIDE && cols == SIDE ? HEIGHTS : HEIGHTS_AT_EDGES) {
             for (; row + height < rows + lowest; row += height) {
                 primitive(height, depth, cols).run(left + row * depth, right, sums + row * cols * Integer.BYTES);
             }

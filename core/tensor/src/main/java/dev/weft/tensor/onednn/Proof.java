@@ -12,8 +12,8 @@ import java.util.Random;
 /** Tries the library on extreme values. Without VNNI it adds pairs of products in 16 bits, and says nothing when they saturate. */
 final class Proof {
     private static final int ROWS = 136;
-    private static final int DEPTH = 4 * PANEL;
-    private static final int COLS = 4 * PANEL;
+    private static final int DEPTH = OneDnn.SIDE;
+    private static final int COLS = OneDnn.SIDE;
 
     /** Rows and columns repeat with this period, so that there are few sums to work out. */
     private static final int KINDS = 7;

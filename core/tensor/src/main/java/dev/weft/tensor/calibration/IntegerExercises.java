@@ -1,0 +1,85 @@
+package dev.weft.tensor.calibration;
+
+import static dev.weft.tensor.Quantization.SEGMENT;
+import static dev.weft.tensor.calibration.KernelCalibration.bytes;
+import static dev.weft.tensor.calibration.KernelCalibration.filled;
+
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.Grid;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.PartialSums;
+import dev.weft.tensor.product.Products;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** Calls that exercise the kernels of 8-bit products. */
+final class IntegerExercises {
+    private static final Summation IN_ORDER = Summation.inOrder(Quantization.SIGNED);
+    private static final Summation IN_ANY_ORDER = Summation.inAnyOrder(Quantization.SIGNED, Grid.of(SEGMENT));
+
+    private IntegerExercises() {}
+
+    static List<Runnable> all() {
+        Matrix rows = filled(16, 150);
+        Matrix square = filled(64, 64);
+        MemorySegment buffer = bytes(Products.rightBytes(150, 64, Quantization.FULL));
+        return List.of(
+                () -> Products.packLeft(rows, false, false, Quantization.SIGNED, buffer),
+                () -> Products.packRight(square, false, false, Quantization.FULL, buffer),
+                product(8, 64, 128),
+                partialSums(),
+                rounding(rows, filled(1, 2 * SEGMENT)));
+    }
+
+    static Runnable product(int m, int k, int n) {
+        Packed left = left(m, k);
+        Packed right = right(k, n);
+        Matrix c = Matrix.zeros(m, n);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false, IN_ORDER, 0);
+    }
+
+    /** The result has a tile of whole vectors, and a ragged one. */
+    private static Runnable partialSums() {
+        int n = SEGMENT + 11;
+        Packed left = left(8, 64);
+        Packed right = right(64, n);
+        Matrix sums = Matrix.zeros(8, 2 * n);
+        Matrix c = Matrix.zeros(8, n);
+        return () -> {
+            Products.multiplyPartial(left, Span.of(8), right, Span.of(n), sums, false, IN_ANY_ORDER, 0);
+            Products.multiplyPartial(left, Span.of(8), right, Span.of(n), sums, true, IN_ANY_ORDER, 0);
+            for (int cols : new int[] {8, 19}) {
+                Matrix some = new Matrix(sums.data(), 60, 2 * cols, 2 * cols);
+                PartialSums.add(some, some);
+                PartialSums.finish(some, new Matrix(c.data(), 60, cols, cols));
+            }
+        };
+    }
+
+    private static Runnable rounding(Matrix... inputs) {
+        Formula signed = new Formula.Unary(UnaryFunction.INT8_SIGNED, new Formula.Input(0));
+        Elementwise formula = Elementwise.compile(
+                new Formula.Unary(UnaryFunction.INT8_RECTIFIED, new Formula.Unary(UnaryFunction.RELU, signed)));
+        return () -> {
+            for (Matrix input : inputs) {
+                formula.apply(new Matrix[] {input}, new double[0], input, 0, 0);
+            }
+        };
+    }
+
+    private static Packed left(int m, int k) {
+        MemorySegment into = bytes(Products.leftBytes(m, k, Quantization.SIGNED));
+        return Products.packLeft(filled(m, k), false, false, Quantization.SIGNED, into);
+    }
+
+    private static Packed right(int k, int n) {
+        MemorySegment into = bytes(Products.rightBytes(k, n, Quantization.FULL));
+        return Products.packRight(filled(k, n), false, false, Quantization.FULL, into);
+    }
+}
