@@ -1,6 +1,7 @@
 package dev.weft.acceptance.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
@@ -88,6 +89,34 @@ final class ScoringTest {
                     1e0 * count_if(high AND prediction) / count_if(prediction), 1e0 * count_if(high AND prediction) / count_if(high)
                 FROM scored
                 """);
+    }
+
+    @Test
+    void precisionAgainstRecallAndCalibrationAreThoseThatSqlComputes() {
+        String scored =
+                "WITH scored AS (SELECT high, probabilities[2] AS p FROM TABLE(predict('sc_high', TABLE(points)))) ";
+        assertClose("SELECT pr_auc, calibration_error FROM TABLE(evaluate('sc_high', TABLE(points)))", scored + """
+                SELECT (SELECT avg(precision) FROM (SELECT high, avg(if(high, 1e0, 0)) OVER (ORDER BY p DESC) AS precision FROM scored) WHERE high),
+                    (SELECT sum(gap) / sum(n) FROM (SELECT abs(sum(p) - count_if(high)) AS gap, count(*) AS n FROM scored GROUP BY least(9, floor(p * 10))))
+                """);
+        assertClose("""
+                SELECT threshold, share, mean_probability, precision, recall, false_positive_rate
+                FROM TABLE(thresholds('sc_high', TABLE(points))) WHERE share > 0 ORDER BY 1""", scored + """
+                SELECT k / 100e0, 1e0 * count(*) / (SELECT count(*) FROM scored), avg(p), avg(if(high, 1e0, 0)),
+                    1e0 * count_if(high) / (SELECT count_if(high) FROM scored), 1e0 * count_if(NOT high) / (SELECT count_if(NOT high) FROM scored)
+                FROM scored, UNNEST(sequence(0, 99)) AS steps(k) WHERE p >= k / 100e0 GROUP BY k ORDER BY k
+                """);
+    }
+
+    @Test
+    void withManyClassesAThresholdIsOnTheLikeliest() {
+        assertClose(
+                "SELECT precision FROM TABLE(thresholds('sc_band', TABLE(points) PARTITION BY high)) WHERE threshold = 0.4 ORDER BY high",
+                """
+                SELECT avg(if(band = prediction, 1e0, 0)) FROM TABLE(predict('sc_band', TABLE(points)))
+                WHERE array_max(probabilities) >= 0.4 GROUP BY high ORDER BY high""");
+        assertThatThrownBy(() -> sql.rows("SELECT * FROM TABLE(thresholds('sc_height', TABLE(points)))"))
+                .hasMessageContaining("only a classifier has thresholds");
     }
 
     @Test

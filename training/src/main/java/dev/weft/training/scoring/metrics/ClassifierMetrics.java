@@ -51,6 +51,9 @@ public final class ClassifierMetrics implements Metrics {
     private List<Ranking> rankings;
 
     @JsonProperty
+    private Thresholds thresholds = new Thresholds();
+
+    @JsonProperty
     private ExactSum losses = new ExactSum();
 
     @JsonProperty
@@ -102,6 +105,8 @@ public final class ClassifierMetrics implements Metrics {
         if (guess == NO_GUESS) {
             return;
         }
+        int claimed = actualWeights.length == 2 ? 1 : guess;
+        thresholds.add(probabilities[claimed], claimed == truth, weight);
         if (confusion.length > 0) {
             confusion[truth][guess]++;
         }
@@ -120,6 +125,7 @@ public final class ClassifierMetrics implements Metrics {
         addTo(correctWeights, other.correctWeights);
         IntStream.range(0, confusion.length).forEach(row -> addTo(confusion[row], other.confusion[row]));
         IntStream.range(0, rankings.size()).forEach(index -> rankings.get(index).add(other.rankings.get(index)));
+        thresholds.add(other.thresholds);
         losses.add(other.losses);
         unknownWeight.add(other.unknownWeight);
         rows += other.rows;
@@ -166,6 +172,18 @@ public final class ClassifierMetrics implements Metrics {
                 .flatMapToDouble(ranking -> ranking.area().stream())
                 .average()
                 .orElse(Double.NaN);
+    }
+
+    public double averagePrecision() {
+        return rankings.stream()
+                .flatMapToDouble(ranking -> ranking.averagePrecision().stream())
+                .average()
+                .orElse(Double.NaN);
+    }
+
+    /** Each row claims the second of two classes, or the likeliest of more. */
+    public Thresholds thresholds() {
+        return thresholds;
     }
 
     public double precision() {

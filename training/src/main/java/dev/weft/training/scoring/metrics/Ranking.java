@@ -65,6 +65,20 @@ final class Ranking {
                 : OptionalDouble.of(pairsInOrder / negatives / positives);
     }
 
+    /** The area under the steps of precision against recall. It is empty unless there are positives. */
+    OptionalDouble averagePrecision() {
+        double area = 0;
+        double negatives = 0;
+        double positives = 0;
+        for (Weights bin : new TreeMap<>(bins).reversed().values()) {
+            double positive = bin.positives().value();
+            negatives += bin.negatives().value();
+            positives += positive;
+            area += positive == 0 ? 0 : positive * (positives / (positives + negatives));
+        }
+        return positives == 0 ? OptionalDouble.empty() : OptionalDouble.of(area / positives);
+    }
+
     /**
      * A key that rises with the probability, and is as fine near one as near zero, where a good model puts most
      * probabilities.

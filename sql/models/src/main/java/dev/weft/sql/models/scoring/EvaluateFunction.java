@@ -9,9 +9,11 @@ import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SampleWeights;
+import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
+import dev.weft.training.scoring.metrics.ClassifierMetrics;
 import dev.weft.training.scoring.metrics.Metrics;
 import io.trino.spi.Page;
 import io.trino.spi.function.table.TableArgumentSpecification;
@@ -21,44 +23,60 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** {@code evaluate(model, input, version)}: one row of metrics, or one for each partition of the input. */
+/**
+ * {@code evaluate(model, input, version)}: one row of metrics, or one for each partition of the input. {@code thresholds} gathers
+ * the same totals, and gives a row for each threshold.
+ */
 public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Handle> {
 
-    public record Handle(String subject, ScoringInput input, Type labelType, Step step)
+    public record Handle(String subject, ScoringInput input, Type labelType, boolean byThreshold, Step step)
             implements ScoringHandle, TwoStepHandle {
         @Override
         public Handle partialStep() {
-            return new Handle(subject, input, labelType, Step.PARTIAL);
+            return new Handle(subject, input, labelType, byThreshold, Step.PARTIAL);
         }
 
         @Override
         public Handle finalStep() {
-            return new Handle(subject, input, labelType, Step.FINAL);
+            return new Handle(subject, input, labelType, byThreshold, Step.FINAL);
         }
     }
 
     /** What the first of two steps hands to the second. */
     record Partial(Metrics metrics, RowCounts counts) {}
 
-    EvaluateFunction(Scorers scorers, EngineServices engine) {
+    private final boolean byThreshold;
+
+    EvaluateFunction(Scorers scorers, EngineServices engine, boolean byThreshold) {
         super(
-                "evaluate",
+                byThreshold ? "thresholds" : "evaluate",
                 TableArgumentSpecification.builder().keepWhenEmpty(),
-                "Measures how well one version of a model predicts labelled rows",
+                byThreshold
+                        ? "Measures a classifier on labelled rows at each threshold of probability"
+                        : "Measures how well one version of a model predicts labelled rows",
                 Handle.class,
                 scorers,
                 engine);
+        this.byThreshold = byThreshold;
     }
 
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
         ScoringInput input = labelled(subject, inputs);
         PredictionTarget target = scorers.of(subject).target().orElseThrow();
+        if (byThreshold && !(target instanceof PredictionTarget.Classes)) {
+            throw ModelException.invalid(
+                    "Model '%s' is a regression, and only a classifier has thresholds",
+                    subject.model().name());
+        }
         Type labelType = engine.type(target.type());
         return TableFunctionAnalysis.builder()
-                .returnedType(new MetricsRow(subject, target, labelType).descriptor())
+                .returnedType(
+                        byThreshold
+                                ? ThresholdRows.DESCRIPTOR
+                                : new MetricsRow(subject, target, labelType).descriptor())
                 .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, labelType, Step.WHOLE))
+                .handle(new Handle(Json.write(subject), input, labelType, byThreshold, Step.WHOLE))
                 .build();
     }
 
@@ -117,6 +135,11 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
         @Override
         Optional<Page> finish() {
+            if (handle.byThreshold()
+                    && handle.step() != Step.PARTIAL
+                    && metrics() instanceof ClassifierMetrics classifier) {
+                return Optional.of(ThresholdRows.page(subject.version().number(), classifier.thresholds()));
+            }
             RowCounts all = counter == null ? counts : counts.plus(counter.counts());
             return Optional.of(
                     handle.step() == Step.PARTIAL

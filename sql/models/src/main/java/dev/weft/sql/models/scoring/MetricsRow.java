@@ -63,7 +63,11 @@ record MetricsRow(Subject subject, PredictionTarget target, Type labelType) {
                                         classifier
                                                 .confusion()
                                                 .map(MetricsRow::lists)
-                                                .orElse(null)));
+                                                .orElse(null)),
+                                measure("pr_auc", classifier.averagePrecision()),
+                                measure(
+                                        "calibration_error",
+                                        classifier.thresholds().calibrationError()));
                     case RegressionMetrics regression ->
                         List.of(
                                 measure("mse", regression.meanSquaredError()),

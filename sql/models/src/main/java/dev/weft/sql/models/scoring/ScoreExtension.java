@@ -7,7 +7,7 @@ import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
 
-/** Adds {@code predict}, {@code evaluate}, {@code feature_importance} and {@code embeddings}. */
+/** Adds {@code predict}, {@code evaluate}, {@code thresholds}, {@code feature_importance} and {@code embeddings}. */
 public final class ScoreExtension implements Extension {
     private final List<TableFunction<?>> functions;
     private final EngineServices engine = new EngineServices();
@@ -16,7 +16,8 @@ public final class ScoreExtension implements Extension {
         functions = List.of(
                 new EmbeddingsFunction(scorers),
                 new PredictFunction(scorers, engine),
-                new EvaluateFunction(scorers, engine),
+                new EvaluateFunction(scorers, engine, /* byThreshold= */ false),
+                new EvaluateFunction(scorers, engine, /* byThreshold= */ true),
                 new ImportanceFunction(scorers, engine));
     }
 
