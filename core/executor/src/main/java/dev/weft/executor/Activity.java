@@ -31,6 +31,7 @@ public enum Activity {
             case Work.LookUp _, Work.Scatter _, Work.MultiplySparse _ -> ELEMENTWISE;
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _ -> ELEMENTWISE;
             case Work.Orthogonalize _ -> ELEMENTWISE;
+            case Work.AddSums _, Work.FinishSums _ -> ELEMENTWISE;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> ELEMENTWISE;
         };
     }

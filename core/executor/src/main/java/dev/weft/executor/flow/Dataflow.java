@@ -60,18 +60,18 @@ public final class Dataflow {
             return (double) rows.length() / task.rows().length();
         }
 
-        /** The columns that it writes, counted from the first that its task writes. */
+        /** The columns of the result that it makes, counted from the first that its task makes. */
         public Span strip() {
-            return accesses.getLast()
-                    .rect()
-                    .cols()
-                    .shift(-task.write().orElseThrow().rect().cols().from());
+            View whole = task.write().orElseThrow();
+            Span cols =
+                    accesses.getLast().rect().cols().shift(-whole.rect().cols().from());
+            return whole.wide() ? new Span(cols.from() / 2, cols.to() / 2) : cols;
         }
 
         public double shareOfCols() {
             return task.write().isEmpty()
                     ? 1
-                    : (double) strip().length()
+                    : (double) accesses.getLast().rect().cols().length()
                             / task.write().get().rect().cols().length();
         }
 
@@ -191,10 +191,11 @@ public final class Dataflow {
         }
         View whole = task.write().orElseThrow();
         List<List<View>> strips = new ArrayList<>();
+        int multiple = ((Work.Multiply) task.work()).summation().columnAlignment() * (whole.wide() ? 2 : 1);
         for (Span cols : Rects.pieces(
-                whole.rect().cols(), Math.ceilDiv(whole.rect().cols().length(), count))) {
+                whole.rect().cols(), Math.ceilDiv(whole.rect().cols().length(), count), multiple)) {
             List<View> views = new ArrayList<>(task.reads());
-            views.add(new View(whole.value(), new Rect(whole.rect().rows(), cols), whole.sliced()));
+            views.add(new View(whole.value(), new Rect(whole.rect().rows(), cols), whole.sliced(), whole.wide()));
             strips.add(views);
         }
         return strips;

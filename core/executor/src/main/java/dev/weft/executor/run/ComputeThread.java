@@ -11,7 +11,7 @@ import dev.weft.executor.keyed.KeyExchange;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.language.Operator;
-import dev.weft.planner.task.BroadcastTree;
+import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -21,6 +21,7 @@ import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
 import dev.weft.tensor.sparse.SparseProducts;
@@ -110,6 +111,30 @@ final class ComputeThread {
         Access last = accesses.getLast();
         switch (readyOperation.work()) {
             case Work.Pack pack -> pack(frameExecution, pack, first, last);
+            case Work.Multiply(var terms, var summation, var _)
+            when readyOperation.operation().task().writesWide() ->
+                Products.multiplyPartial(
+                        frameExecution.packed(first, pinnedBlocks),
+                        Span.of(last.rect().rows().length()),
+                        frameExecution.packed(accesses.get(1), pinnedBlocks),
+                        readyOperation.operation().strip(),
+                        write(frameExecution, last),
+                        continuesOwnSums(readyOperation),
+                        summation,
+                        terms.from());
+            case Work.MultiplyUnpacked(var product, var terms, var _)
+            when readyOperation.operation().task().writesWide() ->
+                Products.multiplyPartial(
+                        read(frameExecution, first),
+                        product.transposeLeft(),
+                        read(frameExecution, accesses.get(1)),
+                        product.transposeRight(),
+                        write(frameExecution, last),
+                        continuesOwnSums(readyOperation),
+                        product.summation(),
+                        terms.from());
+            case Work.AddSums _ -> PartialSums.add(read(frameExecution, first), write(frameExecution, last));
+            case Work.FinishSums _ -> PartialSums.finish(read(frameExecution, first), write(frameExecution, last));
             case Work.Multiply multiply -> {
                 Matrix sums = write(frameExecution, last);
                 Products.multiply(
@@ -181,9 +206,14 @@ final class ComputeThread {
                         new Rect(last.rect().rows(), last.rect().cols().shift(firstColumn)),
                         write(frameExecution, last));
             case Work.Send send -> send(readyOperation, send);
-            case Work.Receive _ -> {
+            case Work.Receive receive -> {
                 pinnedBlocks.add(readyOperation.message().block(), false);
-                MatrixCodec.decode(readyOperation.message().bytes(), write(frameExecution, last));
+                if (receive.continues()) {
+                    Matrix gate = accesses.size() > 1 ? read(frameExecution, first) : null;
+                    MatrixCodec.decodeSums(readyOperation.message().bytes(), gate, write(frameExecution, last), true);
+                } else {
+                    MatrixCodec.decode(readyOperation.message().bytes(), write(frameExecution, last));
+                }
                 readyOperation.message().block().release();
             }
             case Work.Import _ ->
@@ -254,12 +284,16 @@ final class ComputeThread {
         Matrix values = read(readyOperation.pass(), accesses.getFirst());
         Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
         MemoryPool.Block block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
-        int length = BlockMessage.checkedLength(MatrixCodec.encode(values, gate, effort, block.memory()));
+        Task task = readyOperation.operation().task();
+        int length = BlockMessage.checkedLength(
+                task.reads().getFirst().wide()
+                        ? MatrixCodec.encodeSums(values, gate, block.memory())
+                        : MatrixCodec.encode(values, gate, effort, block.memory()));
         block.trim(length);
         int row = readyOperation.operation().rows().from();
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
         BlockMessage message = new BlockMessage(readyOperation.frame(), send.transfer(), row, block, length, checksum);
         message.maySpill();
-        links.send(message, BroadcastTree.turned(send.route(), send.transfer() + row / values.rows()));
+        links.send(message, task.route(readyOperation.operation().rows()));
     }
 }

@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
  */
 final class LinkProtocol {
     /** Both ends derive the messages from the layout, so this also changes when the planner cuts or numbers them differently. */
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     private static final int RUN_ID_BYTES_MAX = 256;
     private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;

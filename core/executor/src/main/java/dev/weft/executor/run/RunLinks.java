@@ -78,7 +78,7 @@ final class RunLinks {
         for (Task task : schedule.tasks()) {
             if (task.work() instanceof Work.Send send) {
                 send.route().forEach(this::outbox);
-            } else if (task.work() instanceof Work.Receive(var _, List<Integer> route)) {
+            } else if (task.work() instanceof Work.Receive(var _, List<Integer> route, var _)) {
                 int position = route.indexOf(spec.self());
                 BroadcastTree.strides(route.size())
                         .forEach(stride -> outbox(route.get((position + stride) % route.size())));

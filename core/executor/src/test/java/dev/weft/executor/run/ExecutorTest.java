@@ -467,7 +467,7 @@ final class ExecutorTest {
                 .isCloseTo(flopsOfOneThread, withinPercentage(0.1));
     }
 
-    private static Rehearsal check(Program program, Random random) throws IOException {
+    static Rehearsal check(Program program, Random random) throws IOException {
         Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
         for (long fromVersion : List.of(-1L, 1L + random.nextInt(3))) {
             Layout layout = anyLayout(program, random);
@@ -528,12 +528,12 @@ final class ExecutorTest {
                 planned.slack());
     }
 
-    private static Program bind(String text, int batch, int features, int labels) {
+    static Program bind(String text, int batch, int features, int labels) {
         return ProgramCompiler.bind(text, new Signature(batch, features, labels, 7, Map.of("learning_rate", 0.01)));
     }
 
     @SafeVarargs
-    private static <T> T pick(Random random, T... choices) {
+    static <T> T pick(Random random, T... choices) {
         return choices[random.nextInt(choices.length)];
     }
 }

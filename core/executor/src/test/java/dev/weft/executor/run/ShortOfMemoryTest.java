@@ -123,7 +123,7 @@ final class ShortOfMemoryTest {
         checkAnyAcceptedBudget(program, random);
     }
 
-    private static void checkAnyThrift(Program program, Random random) throws IOException {
+    static void checkAnyThrift(Program program, Random random) throws IOException {
         int nodes = pick(random, 1, 2, 3, 4, 7);
         Layout layout = Planner.plan(program, anyGeometry(random, nodes), machines(nodes, 1L << 30), LinkCosts.LOOPBACK)
                 .layout();

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.planner.frame.ValueProperties;
 import dev.weft.tensor.Summation;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,11 @@ public record Estimate(
     public record SentKind(boolean gated, boolean sparse, int bits) {
         @Override
         public String toString() {
-            return (gated ? "gated" : sparse ? "sparse" : "dense")
-                    + (bits < Summation.FLOAT32_BITS ? " and narrow (" + bits + " significant bits)" : "");
+            String kind = gated ? "gated" : sparse ? "sparse" : "dense";
+            if (bits == ValueProperties.Form.INTEGER_BITS) {
+                return kind + " integers";
+            }
+            return kind + (bits < Summation.FLOAT32_BITS ? " and narrow (" + bits + " significant bits)" : "");
         }
     }
 

@@ -12,6 +12,7 @@ import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Formula;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
@@ -39,6 +40,18 @@ public final class Estimator {
 
     /** Starting a brief operation is no vector arithmetic, and takes as long whatever the width of a processor's vectors. */
     private static final double SECONDS_PER_BRIEF_TASK = 1e-6;
+
+    /**
+     * How many times as fast as in float32 a core multiplies 8-bit integers, with their scales. A machine's speed and the price of its links
+     * are always given in float32.
+     */
+    private static final double INTEGER_SPEEDUP = 3;
+
+    /** What a partial sum that adds in any order takes on a link. */
+    private static final double BITS_PER_SUM = 8.3;
+
+    /** The same for an activation or an error that has been rounded to integers. Both are coded so at any effort. */
+    private static final double BITS_PER_INTEGER = 6.2;
 
     /** What the tight code takes for an exponent, with its share of each row's header. */
     private static final double EXPONENT_BITS = 3;
@@ -112,6 +125,9 @@ public final class Estimator {
         Tally tally = tallies.get(task.node());
         Machine machine = machines.get(task.node());
         int slices = task.sliceCount(layout);
+        if (slices == 0) {
+            return;
+        }
         blockOperations += slices;
         tally.flops +=
                 task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked ? task.flops() : 0;
@@ -130,7 +146,12 @@ public final class Estimator {
             }
             case Work.Receive receive -> {
                 tally.network += seconds;
-                trip.receive(task, receive.transfer());
+                // Partial sums reach their owner together, and it takes them in one after another.
+                double queueing = receive.continues()
+                        ? (seconds + flopsOfHop(task.share(layout) * bytesOfSums(task), slices) / 2 / machine.flops())
+                                / slices
+                        : 0;
+                trip.receive(task, receive.transfer(), queueing / machine.cores());
             }
             default -> {
                 if (task.work() instanceof Work.Pack) {
@@ -186,7 +207,7 @@ public final class Estimator {
      */
     static double seconds(Task task, Layout layout, Machine machine) {
         int slices = task.sliceCount(layout);
-        double flops = flops(task, slices);
+        double flops = task.share(layout) * flops(task, slices);
         double starting = layout.nodeCount() == 1 && layout.thrift().window() == 0
                 ? Math.min(FLOPS_PER_TASK * slices, SECONDS_PER_BRIEF_TASK * machine.flops() * slices + flops / 8)
                 : FLOPS_PER_TASK * slices;
@@ -201,16 +222,21 @@ public final class Estimator {
         return switch (task.work()) {
             case Work.Send _, Work.Receive _, Work.Fetch _ -> false;
             case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> false;
-            default -> flops(task, slices) < BRIEF_FLOPS * slices;
+            default -> task.turns().share() * flops(task, slices) < BRIEF_FLOPS * slices;
         };
     }
 
     private static double flops(Task task, int slices) {
-        double written = task.write().isPresent() ? task.write().get().rect().elements() : 0;
+        double written = task.write().isPresent() ? task.write().get().elements() : 0;
         return switch (task.work()) {
-            case Work.Multiply _ -> task.flops() + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
-            case Work.MultiplyUnpacked _ ->
-                task.flops() + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
+            case Work.Multiply multiply -> {
+                boolean streamsBytes = multiply.summation().quantizes() && task.granularity() != Granularity.GROUP;
+                yield task.flops() / speedOf(multiply.summation())
+                        + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices) / (streamsBytes ? Float.BYTES : 1);
+            }
+            case Work.MultiplyUnpacked multiply ->
+                task.flops() / speedOf(multiply.product().summation())
+                        + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
             case Work.MultiplySparse multiply -> {
                 Rect left = task.reads().getFirst().rect();
                 int width = task.reads().getLast().rect().cols().length();
@@ -226,6 +252,7 @@ public final class Estimator {
                         FLOPS_PER_ELEMENT_TOUCHED * (written + read(task)), flopsPerElement(apply.formula()) * written);
             case Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
+            case Work.AddSums _, Work.FinishSums _ -> FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
             case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
@@ -233,6 +260,10 @@ public final class Estimator {
             case Work.RequestVectors _ -> 0;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
         };
+    }
+
+    private static double speedOf(Summation summation) {
+        return summation.quantizes() ? INTEGER_SPEEDUP : 1;
     }
 
     /** A long formula, such as an optimizer's, is bound by its own arithmetic and not by memory. */
@@ -256,7 +287,7 @@ public final class Estimator {
     private static double read(Task task) {
         double elements = 0;
         for (View view : task.reads()) {
-            elements += view.rect().elements();
+            elements += view.elements();
         }
         return elements;
     }
@@ -270,9 +301,17 @@ public final class Estimator {
         return (double) tile.rect().elements() * slices;
     }
 
-    /** What a send is expected to write to its socket, for all of its slices together. */
+    /** What a send is expected to write to its socket, if it has all turns. */
     public static double bytes(Task send, MatrixCodec.Effort wire) {
+        if (send.reads().getFirst().wide()) {
+            return bytesOfSums(send);
+        }
         ValueProperties.Form form = ((Work.Send) send.work()).form();
+        if (form.bits() == ValueProperties.Form.INTEGER_BITS) {
+            return send.reads().getFirst().elements()
+                    * (form.sparse() ? BITS_PER_INTEGER / 2 + 1 : BITS_PER_INTEGER)
+                    / Byte.SIZE;
+        }
         double bits = wire == MatrixCodec.Effort.TIGHT
                 ? (form.nonNegative() ? 0 : 1) + EXPONENT_BITS + form.bits() - 1
                 : Float.SIZE;
@@ -281,10 +320,20 @@ public final class Estimator {
         return send.reads().getFirst().rect().elements() * bits / Byte.SIZE;
     }
 
+    /** The bytes of the partial sums that a task sends or receives. Both ends have any gate, which is taken to close half of them. */
+    private static double bytesOfSums(Task task) {
+        List<View> views = task.views();
+        return views.getFirst().elements() * BITS_PER_SUM / Byte.SIZE / (views.size() > 1 ? 2 : 1);
+    }
+
+    private double flopsOfHop(double bytes, int messages) {
+        return bytes * costs.flopsPerByte() + messages * costs.flopsPerMessage();
+    }
+
     /** Charges a transfer to its sender and its route, and returns how long one message takes to reach them all. */
     private double travel(Task task, Work.Send send, int slices) {
-        double bytes = bytes(task, layout.wire());
-        double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
+        double bytes = task.share(layout) * bytes(task, layout.wire());
+        double hop = flopsOfHop(bytes, slices);
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;
         var kind = new Estimate.SentKind(

@@ -64,7 +64,9 @@ final class MemoryTimeline {
          * idle time holds the errors instead.
          */
         SECOND_COPY,
-        BACKLOG
+        BACKLOG,
+        /** Partial sums, which wait in the node's own turns for those of slower nodes. */
+        OWNED_SUMS
     }
 
     /**
@@ -78,6 +80,7 @@ final class MemoryTimeline {
             long held = switch (residence) {
                 case WHOLE, UNSAVED -> value.rows();
                 case IN_FLIGHT -> rows;
+                case OWNED_SUMS -> (long) (Math.min(value.lastWriter().turns().share(), BACKLOG_SHARE) * rows);
                 case SECOND_COPY -> Math.max(rows / 2, layout.groupRows());
                 case BACKLOG -> Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows()));
             };
@@ -156,7 +159,9 @@ final class MemoryTimeline {
         long[] bytes = new long[end + 2];
         long passingBytes = 0;
         for (LocalValue value : passing) {
-            passingBytes = Math.max(passingBytes, bytesOf(value, layout.groupRows(), layout));
+            boolean wide = value.firstWriter().writesWide();
+            passingBytes =
+                    Math.max(passingBytes, bytesOf(value, wide ? layout.microBatch() : layout.groupRows(), layout));
         }
         bytes[0] =
                 (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
@@ -234,6 +239,9 @@ final class MemoryTimeline {
         } else if (waits(value)) {
             Residence residence = writer.work() instanceof Work.Pack ? Residence.SECOND_COPY : Residence.IN_FLIGHT;
             holdings.add(new Holding(value, residence, first, last, null));
+        } else if (value.lastWriter().work() instanceof Work.Receive receive && receive.continues()) {
+            holdings.add(new Holding(value, Residence.OWNED_SUMS, first, last, null));
+            passing.add(value);
         } else if (writer.work() instanceof Work.Receive) {
             holdings.add(new Holding(value, Residence.BACKLOG, first, last, null));
         } else {

@@ -8,7 +8,7 @@ import dev.weft.tensor.Rect;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Computes how long a single micro-batch takes to pass forward and back through a schedule, if the nodes have nothing else to do. */
+/** Computes how long the first micro-batch takes to pass forward and back through a schedule, if the nodes have nothing else to do. */
 final class RoundTrip {
     private record Written(Rect rect, double at, Written before) {}
 
@@ -27,6 +27,9 @@ final class RoundTrip {
 
     void compute(Task task, double seconds, int strips, int cores) {
         double ready = readyAt(task);
+        if (!task.turns().include(0)) {
+            return;
+        }
         if (ready == 0 && task.granularity() == Granularity.ONCE) {
             // Weights are packed while the first micro-batch is still on its way.
             return;
@@ -37,11 +40,16 @@ final class RoundTrip {
     }
 
     void send(Task task, int transfer, double seconds) {
-        arrivals.put(transfer, readyAt(task) + seconds);
+        if (task.turns().include(0)) {
+            arrivals.put(transfer, readyAt(task) + seconds);
+        }
     }
 
-    void receive(Task task, int transfer) {
-        finish(task, arrivals.get(transfer));
+    /** @param queueing how long after the view's last write a message can be in it, at the earliest */
+    void receive(Task task, int transfer, double queueing) {
+        if (task.turns().include(0)) {
+            finish(task, Math.max(arrivals.get(transfer), queueing > 0 ? readyAt(task) + queueing : 0));
+        }
     }
 
     private double readyAt(Task task) {

@@ -20,6 +20,9 @@ public final class ValueProperties {
      * @param bits the most that a significand has
      */
     public record Form(boolean nonNegative, boolean sparse, int bits) {
+        /** Only integers that share a scale have so few bits. */
+        public static final int INTEGER_BITS = 7;
+
         static final Form ANY = new Form(false, false, Summation.FLOAT32_BITS);
 
         public boolean narrow() {
@@ -60,8 +63,8 @@ public final class ValueProperties {
             case RELU -> new Form(true, true, x.bits);
             case STEP -> new Form(true, true, Summation.BFLOAT16_BITS);
             case SIGN -> new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
-            case BFLOAT16, INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED ->
-                new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
+            case INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED -> new Form(x.nonNegative, x.sparse, Form.INTEGER_BITS);
+            case BFLOAT16 -> new Form(x.nonNegative, x.sparse, Summation.BFLOAT16_BITS);
             case ABS -> new Form(true, x.sparse, x.bits);
             case SQRT, TANH -> new Form(x.nonNegative, x.sparse, Summation.FLOAT32_BITS);
             case EXP, SIGMOID -> new Form(true, false, Summation.FLOAT32_BITS);

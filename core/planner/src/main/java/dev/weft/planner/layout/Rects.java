@@ -34,11 +34,11 @@ public final class Rects {
     }
 
     /** Cuts a span wherever a side of one of the tiles, which all overlap it, begins or ends. */
-    public static List<Span> cut(Span span, List<Tile> tiles, Function<Rect, Span> side) {
+    public static <T> List<Span> cut(Span span, List<T> tiles, Function<T, Span> side) {
         TreeSet<Integer> borders = new TreeSet<>();
         borders.add(span.to());
-        for (Tile tile : tiles) {
-            Span other = side.apply(tile.rect());
+        for (T tile : tiles) {
+            Span other = side.apply(tile);
             if (other.from() > span.from()) {
                 borders.add(other.from());
             }

@@ -14,10 +14,12 @@ import dev.weft.planner.layout.TilingGroups;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides which nodes compute which parts of each operator of a frame. A product runs where its {@link Anchor} lives,
@@ -41,12 +43,14 @@ public final class OperatorPlacement {
     private final ValueProperties properties;
     private final FirstProducts firstProducts;
     private final boolean[] free;
+    private final BitSet wantsOnePlace = new BitSet();
     private final List<List<Integer>> consumers = new ArrayList<>();
     private final Map<Integer, List<Tile>> groupTiles = new HashMap<>();
     private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
-    private final Map<Integer, List<Tile>> finished = new HashMap<>();
+    private final Map<Integer, List<Part>> finished = new HashMap<>();
+    private final Map<Integer, SumRoutes> routes = new HashMap<>();
     /** Where element-wise work has had each batched matrix sent. */
-    private final Map<Integer, List<List<Tile>>> copies = new HashMap<>();
+    private final Map<Integer, List<List<Part>>> copies = new HashMap<>();
 
     /** @param imports where earlier frames left each slot */
     public OperatorPlacement(Frame frame, Layout layout, SlotLocations slotLocations, Map<Slot, List<Tile>> imports) {
@@ -67,6 +71,9 @@ public final class OperatorPlacement {
         for (int id = 0; id < operators.size(); id++) {
             Cancellation.pass();
             survey(id);
+        }
+        for (int id = operators.size() - 1; id >= 0; id--) {
+            wantsOnePlace.set(id, wantsOnePlace(id));
         }
         writes.forEach(write -> slotLocations
                 .find(write.getKey(), shape(write.getValue()))
@@ -92,12 +99,31 @@ public final class OperatorPlacement {
         return boxes.computeIfAbsent(id, _ -> WorkBox.aligned(wholeBoxes(groupTiles(id)), operators.get(id)));
     }
 
-    /** Where an operator's finished values appear. */
+    /** Where an operator's finished values appear or, if nodes take turns at that, those of the first micro-batch. */
     public List<Tile> tiles(int id) {
         if (free[id]) {
             return groupTiles(id);
         }
-        return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id), meeting(id, boxes(id))));
+        List<Tile> tiles = new ArrayList<>();
+        for (Part part : parts(id)) {
+            if (part.turns().include(0)) {
+                tiles.add(new Tile(part.rect(), part.node()));
+            }
+        }
+        return tiles;
+    }
+
+    /** How an operator's partial sums come together, if it is a product that adds in any order. */
+    public Optional<SumRoutes> routes(int id) {
+        return Optional.ofNullable(routes.get(id));
+    }
+
+    private List<Part> parts(int id) {
+        return finished.computeIfAbsent(
+                id,
+                _ -> routes(id)
+                        .map(sum -> sum.ends().stream().map(SumRoutes.End::part).toList())
+                        .orElseGet(() -> chainEnds(boxes(id), meeting(id, boxes(id)))));
     }
 
     /** The inner index at which an operator's ascending chains end. Any terms from there on belong to descending ones. */
@@ -111,11 +137,11 @@ public final class OperatorPlacement {
                 : end;
     }
 
-    private static List<Tile> chainEnds(List<WorkBox> parts, int meeting) {
-        List<Tile> ends = new ArrayList<>();
+    private static List<Part> chainEnds(List<WorkBox> parts, int meeting) {
+        List<Part> ends = new ArrayList<>();
         for (WorkBox box : parts) {
             if (reaches(box.inner(), meeting)) {
-                ends.add(new Tile(box.result(), box.node()));
+                ends.add(new Part(box.result(), box.node(), box.turns()));
             }
         }
         return List.copyOf(ends);
@@ -166,7 +192,27 @@ public final class OperatorPlacement {
 
     private void settle(int id, List<WorkBox> parts) {
         boxes.put(id, WorkBox.aligned(parts, operators.get(id)));
+        if (operators.get(id) instanceof Operator.Product product
+                && product.summation().anyOrder()
+                && boxes(id).stream().anyMatch(box -> box.inner().from() > 0)) {
+            routes.put(id, new SumRoutes(boxes(id), Anchor.streamsRows(product, operators) && !wantsOnePlace.get(id)));
+        }
         adopt(id, tiles(id));
+    }
+
+    /**
+     * Whether a value, or one that is made of it element by element, has a reader that needs all of its rows on one node. Nodes that made
+     * it in turns would have to send it there. A sum of rows does not count if they go to a product's nodes anyway.
+     */
+    private boolean wantsOnePlace(int id) {
+        boolean multiplied =
+                consumers(id).stream().anyMatch(reader -> operators.get(reader) instanceof Operator.Product);
+        return consumers(id).stream().anyMatch(reader -> switch (operators.get(reader)) {
+            case Operator.Product _ -> false;
+            case Operator.Apply _ -> wantsOnePlace.get(reader);
+            case Operator.Reduce reduce -> reduce.over() == Operator.Axis.COLS || !multiplied;
+            default -> true;
+        });
     }
 
     private void placeApply(int id, Operator.Apply apply) {
@@ -179,19 +225,20 @@ public final class OperatorPlacement {
                 .distinct()
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        List<Tile> tiles = operands.stream()
-                .map(this::tiles)
+        List<Part> parts = operands.stream()
+                .map(this::parts)
                 .min(Comparator.comparingInt(candidate -> traffic(operands, candidate)))
-                .orElseGet(() -> slotLocations.anywhere(shape));
+                .orElseGet(() ->
+                        slotLocations.anywhere(shape).stream().map(Part::of).toList());
         operands.forEach(operand ->
-                copies.computeIfAbsent(operand, _ -> new ArrayList<>()).add(tiles));
-        settle(id, wholeBoxes(tiles));
+                copies.computeIfAbsent(operand, _ -> new ArrayList<>()).add(parts));
+        settle(id, parts.stream().map(WorkBox::whole).toList());
         for (int input : apply.inputs()) {
             Shape row = shape(input);
             if (!row.batched() && row.rows() == 1 && row.cols() == shape.cols()) {
                 adopt(
                         input,
-                        lastRows(tiles, shape).stream()
+                        lastRows(tiles(id), shape).stream()
                                 .map(tile -> new Tile(new Rect(ONE, tile.rect().cols()), tile.node()))
                                 .toList());
             }
@@ -202,9 +249,9 @@ public final class OperatorPlacement {
      * The cost of bringing matrices of one shape to some tiles. A dense matrix counts 2 and a sparse one 1, since zeros
      * do not travel.
      */
-    private int traffic(List<Integer> operands, List<Tile> destination) {
+    private int traffic(List<Integer> operands, List<Part> destination) {
         return operands.stream()
-                .filter(operand -> !tiles(operand).equals(destination)
+                .filter(operand -> !parts(operand).equals(destination)
                         && !copies.getOrDefault(operand, List.of()).contains(destination))
                 .mapToInt(operand -> properties.formOf(operand).sparse() ? 1 : 2)
                 .sum();

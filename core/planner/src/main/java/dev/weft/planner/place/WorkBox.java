@@ -2,6 +2,7 @@ package dev.weft.planner.place;
 
 import dev.weft.language.Alignment;
 import dev.weft.language.Operator;
+import dev.weft.planner.layout.Turns;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -11,8 +12,16 @@ import java.util.List;
  * One node's part of an operator: a rectangle of the result, over a range of the index that is summed. Boxes with the
  * same result and adjacent ranges form a chain, along which the partial sums travel.
  */
-public record WorkBox(Rect result, Span inner, int node) {
+public record WorkBox(Rect result, Span inner, int node, Turns turns) {
     private static final Span NO_SUM = Span.of(1);
+
+    public WorkBox(Rect result, Span inner, int node) {
+        this(result, inner, node, Turns.ALL);
+    }
+
+    public static WorkBox whole(Part part) {
+        return new WorkBox(part.rect(), NO_SUM, part.node(), part.turns());
+    }
 
     public static WorkBox whole(Rect result, int node) {
         return new WorkBox(result, NO_SUM, node);
@@ -41,7 +50,7 @@ public record WorkBox(Rect result, Span inner, int node) {
                             operator.shape().cols()));
             Span inner = nearest(box.inner, alignment.inner(), terms);
             if (result.elements() > 0 && inner.length() > 0) {
-                aligned.add(new WorkBox(result, inner, box.node));
+                aligned.add(new WorkBox(result, inner, box.node, box.turns));
             }
         }
         return aligned;

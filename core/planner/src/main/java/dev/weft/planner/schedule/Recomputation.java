@@ -172,6 +172,7 @@ public final class Recomputation {
                             again.node(),
                             taskPosition,
                             granularity,
+                            again.turns(),
                             List.of(cue.get()),
                             again.write()));
                 }
@@ -201,6 +202,7 @@ public final class Recomputation {
 
         private boolean isRepeatable(Task task) {
             return task.granularity() == Granularity.MICRO_BATCH
+                    && task.turns().isAll()
                     && task.iteration() == taskPosition.iteration()
                     && !(task.work() instanceof Work.Receive);
         }
@@ -244,11 +246,12 @@ public final class Recomputation {
                 task.node(),
                 taskPosition,
                 granularity,
+                task.turns(),
                 reads,
                 task.write().map(view -> rename(view, names)));
     }
 
     private static View rename(View view, Map<Integer, Integer> names) {
-        return new View(names.getOrDefault(view.value(), view.value()), view.rect(), view.sliced());
+        return view.in(names.getOrDefault(view.value(), view.value()));
     }
 }

@@ -2,7 +2,7 @@ package dev.weft.planner.schedule;
 
 import dev.weft.language.Operator;
 import dev.weft.planner.layout.Rects;
-import dev.weft.planner.layout.Tile;
+import dev.weft.planner.place.Part;
 import dev.weft.planner.place.WorkBox;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -16,19 +16,19 @@ import java.util.TreeMap;
 
 /** Which nodes need which parts of each operator's result. */
 final class ResultDemands {
-    private final Map<Integer, Set<Tile>> wanted = new HashMap<>();
+    private final Map<Integer, Set<Part>> wanted = new HashMap<>();
 
-    void add(int operator, Rect rect, int node) {
-        wanted.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(new Tile(rect, node));
+    void add(int operator, Part part) {
+        wanted.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(part);
     }
 
-    Set<Tile> of(int operator) {
+    Set<Part> of(int operator) {
         return wanted.getOrDefault(operator, Set.of());
     }
 
     boolean covers(int operator, Rect rect, int node) {
-        for (Tile tile : of(operator)) {
-            if (tile.node() == node && tile.rect().contains(rect)) {
+        for (Part part : of(operator)) {
+            if (part.node() == node && part.turns().isAll() && part.rect().contains(rect)) {
                 return true;
             }
         }
@@ -38,17 +38,17 @@ final class ResultDemands {
     /** For an operator that each node computes for itself: what to compute so that nothing is computed twice. */
     List<WorkBox> asBoxes(int id, Operator operator) {
         Map<Integer, List<Rect>> byNode = new TreeMap<>();
-        for (Tile tile : of(id)) {
+        for (Part part : of(id)) {
             Rect aligned = new Rect(
                     widened(
-                            tile.rect().rows(),
+                            part.rect().rows(),
                             operator.alignment().rows(),
                             operator.shape().rows()),
                     widened(
-                            tile.rect().cols(),
+                            part.rect().cols(),
                             operator.alignment().cols(),
                             operator.shape().cols()));
-            Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), aligned);
+            Rects.merge(byNode.computeIfAbsent(part.node(), _ -> new ArrayList<>()), aligned);
         }
         List<WorkBox> boxes = new ArrayList<>();
         byNode.forEach((node, rects) -> rects.forEach(rect -> boxes.add(WorkBox.whole(rect, node))));

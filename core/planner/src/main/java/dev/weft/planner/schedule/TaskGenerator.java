@@ -10,7 +10,10 @@ import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.Turns;
 import dev.weft.planner.place.OperatorPlacement;
+import dev.weft.planner.place.Part;
+import dev.weft.planner.place.SumRoutes;
 import dev.weft.planner.place.WorkBox;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.View;
@@ -19,8 +22,10 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -96,7 +101,7 @@ final class TaskGenerator {
     private void collectDemands() {
         for (Outlet outlet : outlets) {
             leaving.add(outlet.operator());
-            outlet.tiles().forEach(tile -> demands.add(outlet.operator(), tile.rect(), tile.node()));
+            outlet.tiles().forEach(tile -> demands.add(outlet.operator(), Part.of(tile)));
         }
         for (int id = operators.size() - 1; id >= 0; id--) {
             Cancellation.pass();
@@ -106,7 +111,8 @@ final class TaskGenerator {
             for (WorkBox box : boxes.get(id)) {
                 List<Rect> operands = Operands.of(operator, box, operators);
                 for (int input = 0; input < operands.size(); input++) {
-                    demands.add(inputs.get(input), operands.get(input), box.node());
+                    Turns turns = shape(inputs.get(input)).batched() ? box.turns() : Turns.ALL;
+                    demands.add(inputs.get(input), new Part(operands.get(input), box.node(), turns));
                 }
             }
         }
@@ -126,9 +132,8 @@ final class TaskGenerator {
         if (!concerns(id)) {
             return;
         }
-        int meeting = placement.meeting(id, boxes.get(id));
-        List<Link> ends = lowerChains(id, meeting, false);
-        lowerChains(id, meeting, true).forEach(descending -> ends.forEach(end -> meet(id, descending, end)));
+        List<Link> ends =
+                placement.routes(id).map(routes -> lowerInAnyOrder(id, routes)).orElseGet(() -> lowerInOrder(id));
         if (!shape(id).batched()) {
             tasks.enter(taskPositions.after(id, frame.iterations().get(id)));
         }
@@ -136,9 +141,60 @@ final class TaskGenerator {
             for (Link link : ends) {
                 View view =
                         new View(link.value(), link.box().result(), shape(id).batched());
-                tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), properties.formOf(id));
+                tasks.deliver(
+                        view,
+                        link.pieces(),
+                        new Part(view.rect(), link.box().node(), link.box().turns()),
+                        demands.of(id),
+                        properties.formOf(id));
             }
         }
+    }
+
+    /** Lowers a product whose boxes all multiply at once, and then add up their partial sums. */
+    private List<Link> lowerInAnyOrder(int id, SumRoutes routes) {
+        boolean sliced = taskPositions.granularity(id) == Granularity.MICRO_BATCH;
+        Map<WorkBox, Integer> sums = new IdentityHashMap<>();
+        for (WorkBox box : boxes.get(id)) {
+            sums.put(box, tasks.newValue());
+            for (Rect piece : tasks.wants(box.node()) ? pieces(id, box, List.of()) : List.<Rect>of()) {
+                compute(id, new WorkBox(piece, box.inner(), box.node()), sums.get(box), false);
+            }
+        }
+        Optional<Integer> gate = gateOf(id);
+        Set<WorkBox> gated = Collections.newSetFromMap(new IdentityHashMap<>());
+        gate.ifPresent(known -> boxes.get(id).stream()
+                .filter(box -> demands.covers(known, box.result(), box.node()))
+                .forEach(gated::add));
+        for (SumRoutes.Hop hop : routes.hops()) {
+            tasks.addTo(
+                    sums.get(hop.to()),
+                    View.ofSums(sums.get(hop.from()), hop.rect(), sliced),
+                    hop,
+                    gate.filter(_ -> gated.contains(hop.from()) && gated.contains(hop.to()))
+                            .map(known -> new View(values[known], hop.rect(), sliced)));
+        }
+        List<Link> ends = new ArrayList<>();
+        for (SumRoutes.End end : routes.ends()) {
+            Part part = end.part();
+            View complete = View.ofSums(sums.get(end.box()), part.rect(), sliced);
+            tasks.add(
+                    new Work.FinishSums(),
+                    part.node(),
+                    TaskList.granularityOf(complete),
+                    part.turns(),
+                    List.of(complete),
+                    new View(values[id], part.rect(), sliced));
+            ends.add(new Link(WorkBox.whole(part), values[id], List.of(part.rect()), 0));
+        }
+        return ends;
+    }
+
+    private List<Link> lowerInOrder(int id) {
+        int meeting = placement.meeting(id, boxes.get(id));
+        List<Link> ends = lowerChains(id, meeting, false);
+        lowerChains(id, meeting, true).forEach(descending -> ends.forEach(end -> meet(id, descending, end)));
+        return ends;
     }
 
     /** Lowers an operator's chains on one side of the meeting point, and returns their last links. */
@@ -150,7 +206,7 @@ final class TaskGenerator {
                 Span terms = box.inner().intersect(side);
                 boxesByEntry
                         .computeIfAbsent(descending ? terms.to() : terms.from(), _ -> new ArrayList<>())
-                        .add(new WorkBox(box.result(), terms, box.node()));
+                        .add(new WorkBox(box.result(), terms, box.node(), box.turns()));
             }
         }
         Map<Integer, List<Link>> linksByExit = new HashMap<>();
@@ -164,7 +220,7 @@ final class TaskGenerator {
                 before.forEach(from -> passOn(id, from, link));
                 linksByExit.computeIfAbsent(exit, _ -> new ArrayList<>()).add(link);
                 for (Rect piece : tasks.wants(box.node()) ? link.pieces() : List.<Rect>of()) {
-                    compute(id, new WorkBox(piece, box.inner(), box.node()), value, !before.isEmpty());
+                    compute(id, new WorkBox(piece, box.inner(), box.node(), box.turns()), value, !before.isEmpty());
                 }
             }
         });
@@ -257,7 +313,7 @@ final class TaskGenerator {
             }
         }
         List<Span> pieces = new ArrayList<>();
-        Rects.cut(result.cols(), takers, Rect::cols)
+        Rects.cut(result.cols(), takers, taker -> taker.rect().cols())
                 .forEach(cols -> pieces.addAll(Rects.pieces(cols, layout.pieceWidth(), alignment.cols())));
         return pieces;
     }
@@ -279,7 +335,7 @@ final class TaskGenerator {
                         from.value(),
                         piece.intersect(to.box().result()),
                         shape(id).batched());
-                tasks.pass(sums, sender, to.value(), to.box().node(), gate, bits);
+                tasks.pass(sums, sender, to.value(), to.box().node(), gate.map(sums::in), bits);
             }
         }
     }
@@ -288,10 +344,10 @@ final class TaskGenerator {
         Operator operator = operators.get(id);
         Granularity granularity = taskPositions.granularity(id);
         int node = piece.node();
-        View write = new View(
-                value,
-                piece.result(),
-                granularity != Granularity.ONCE && operator.shape().batched());
+        boolean sliced = granularity != Granularity.ONCE && operator.shape().batched();
+        View write = placement.routes(id).isPresent()
+                ? View.ofSums(value, piece.result(), sliced)
+                : new View(value, piece.result(), sliced);
         List<Rect> operands = Operands.of(operator, piece, operators);
         List<View> reads = new ArrayList<>();
         List<Integer> inputs = operator.inputs();
@@ -333,7 +389,7 @@ final class TaskGenerator {
                 yield new Work.Multiply(piece.inner(), product.summation(), continues);
             }
         };
-        tasks.add(work, node, granularity, reads, write);
+        tasks.add(work, node, granularity, piece.turns(), reads, write);
     }
 
     /** The share of an operator's elements that are held: 1, unless they are a batch of which the zeros are left out. */

@@ -3,12 +3,15 @@ package dev.weft.planner.schedule;
 import dev.weft.language.Cancellation;
 import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Rects;
-import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.Turns;
+import dev.weft.planner.place.Part;
+import dev.weft.planner.place.SumRoutes;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.TaskPosition;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -87,15 +90,19 @@ final class TaskList {
     }
 
     void add(Work work, int node, Granularity granularity, List<View> reads, View write) {
+        add(work, node, granularity, Turns.ALL, reads, write);
+    }
+
+    void add(Work work, int node, Granularity granularity, Turns turns, List<View> reads, View write) {
         Cancellation.pass();
         if (wants(node)) {
-            tasks.add(new Task(work, node, taskPosition, granularity, reads, Optional.of(write)));
+            tasks.add(new Task(work, node, taskPosition, granularity, turns, reads, Optional.of(write)));
         }
     }
 
     void addReader(Work work, int node, View read) {
         if (wants(node)) {
-            tasks.add(new Task(work, node, taskPosition, Granularity.ONCE, List.of(read), Optional.empty()));
+            tasks.add(new Task(work, node, taskPosition, Granularity.ONCE, Turns.ALL, List.of(read), Optional.empty()));
         }
     }
 
@@ -117,49 +124,54 @@ final class TaskList {
      * Brings the finished pieces of a box to all other nodes that need a part of them. The pieces of a micro-batch travel together, since a
      * product cannot begin before it has the last of them, and each message has a price.
      */
-    void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, ValueProperties.Form form) {
-        List<Tile> takersOfBox = takers(box.rect(), from, demands);
+    void deliver(View box, List<Rect> pieces, Part from, Collection<Part> demands, ValueProperties.Form form) {
+        List<Part> takersOfBox = takers(from, demands);
         if (takersOfBox.isEmpty()) {
             return;
         }
-        for (Rect piece : box.sliced() ? List.of(box.rect()) : pieces) {
-            Cancellation.pass();
-            List<Tile> takers = takers(piece, from, takersOfBox);
-            List<Span> colCuts = new ArrayList<>();
-            for (Span cols : Rects.cut(piece.cols(), takers, Rect::cols)) {
-                colCuts.addAll(box.sliced() ? Rects.pieces(cols, DELIVERY_WIDTH_MAX) : List.of(cols));
+        for (Span seats : Rects.cut(
+                from.turns().seats(), takersOfBox, taker -> taker.turns().seats())) {
+            for (Rect rect : box.sliced() ? List.of(box.rect()) : pieces) {
+                Part piece = new Part(rect, from.node(), new Turns(seats));
+                deliver(box, piece, takers(piece, takersOfBox), form);
             }
-            for (Span rows : Rects.cut(piece.rows(), takers, Rect::rows)) {
-                for (Span cols : colCuts) {
-                    Rect cell = new Rect(rows, cols);
-                    List<Integer> route = route(cell, takers);
-                    if (!route.isEmpty()) {
-                        send(
-                                new View(box.value(), cell, box.sliced()),
-                                from,
-                                box.value(),
-                                route,
-                                Optional.empty(),
-                                form);
-                    }
+        }
+    }
+
+    private void deliver(View box, Part piece, List<Part> takers, ValueProperties.Form form) {
+        Cancellation.pass();
+        List<Span> colCuts = new ArrayList<>();
+        for (Span cols :
+                Rects.cut(piece.rect().cols(), takers, taker -> taker.rect().cols())) {
+            colCuts.addAll(box.sliced() ? Rects.pieces(cols, DELIVERY_WIDTH_MAX, Quantization.SEGMENT) : List.of(cols));
+        }
+        for (Span rows :
+                Rects.cut(piece.rect().rows(), takers, taker -> taker.rect().rows())) {
+            for (Span cols : colCuts) {
+                View cell = new View(box.value(), new Rect(rows, cols), box.sliced());
+                List<Integer> route = route(cell.rect(), takers);
+                if (!route.isEmpty()) {
+                    send(cell, piece.node(), piece.turns(), box.value(), route, Optional.empty(), form);
                 }
             }
         }
     }
 
-    private static List<Tile> takers(Rect rect, int from, Collection<Tile> demands) {
-        List<Tile> takers = new ArrayList<>();
-        for (Tile demand : demands) {
-            if (demand.node() != from && demand.rect().overlaps(rect)) {
+    private static List<Part> takers(Part made, Collection<Part> demands) {
+        List<Part> takers = new ArrayList<>();
+        for (Part demand : demands) {
+            if (demand.node() != made.node()
+                    && demand.rect().overlaps(made.rect())
+                    && demand.turns().seats().overlaps(made.turns().seats())) {
                 takers.add(demand);
             }
         }
         return takers;
     }
 
-    private static List<Integer> route(Rect cell, List<Tile> takers) {
+    private static List<Integer> route(Rect cell, List<Part> takers) {
         Set<Integer> route = new LinkedHashSet<>();
-        for (Tile taker : takers) {
+        for (Part taker : takers) {
             if (taker.rect().contains(cell)) {
                 route.add(taker.node());
             }
@@ -167,21 +179,46 @@ final class TaskList {
         return List.copyOf(route);
     }
 
-    /** Hands partial sums to the next box of a chain. */
-    void pass(View sums, int from, int toValue, int to, Optional<Integer> gate, int bits) {
-        if (from == to) {
-            add(new Work.Copy(), to, granularityOf(sums), List.of(sums), new View(toValue, sums.rect(), sums.sliced()));
+    /** Has the box at the end of a hop add another's partial sums to its own. */
+    void addTo(int toValue, View sums, SumRoutes.Hop hop, Optional<View> gate) {
+        int to = hop.to().node();
+        if (hop.from().node() == to) {
+            add(new Work.AddSums(), to, granularityOf(sums), hop.turns(), List.of(sums), sums.in(toValue));
         } else {
-            send(sums, from, toValue, List.of(to), gate, new ValueProperties.Form(false, gate.isPresent(), bits));
+            send(
+                    sums,
+                    hop.from().node(),
+                    hop.turns(),
+                    toValue,
+                    List.of(to),
+                    gate,
+                    new ValueProperties.Form(false, gate.isPresent(), ValueProperties.Form.INTEGER_BITS));
+        }
+    }
+
+    /** Hands partial sums to the next box of a chain. */
+    void pass(View sums, int from, int toValue, int to, Optional<View> gate, int bits) {
+        if (from == to) {
+            add(new Work.Copy(), to, granularityOf(sums), List.of(sums), sums.in(toValue));
+        } else {
+            send(
+                    sums,
+                    from,
+                    Turns.ALL,
+                    toValue,
+                    List.of(to),
+                    gate,
+                    new ValueProperties.Form(false, gate.isPresent(), bits));
         }
     }
 
     private void send(
             View source,
             int from,
+            Turns turns,
             int toValue,
             List<Integer> route,
-            Optional<Integer> gate,
+            Optional<View> gate,
             ValueProperties.Form form) {
         Rect whole = source.rect();
         boolean sliced = source.sliced();
@@ -189,29 +226,31 @@ final class TaskList {
                 ? whole.rows().length()
                 : Math.max(1, MESSAGE_ELEMENTS_MAX / whole.cols().length());
         for (Span rows : Rects.pieces(whole.rows(), rowsMax)) {
-            Rect rect = new Rect(rows, whole.cols());
+
             int transfer = taskPosition.operator() * transfersPerOperator
                     + Objects.checkIndex(transfers++, transfersPerOperator);
+            List<View> gates = gate.isPresent() ? List.of(gate.get().withRows(rows)) : List.of();
             if (wants(from)) {
-                List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
-                gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));
+                List<View> reads = new ArrayList<>(List.of(source.withRows(rows)));
+                reads.addAll(gates);
                 tasks.add(new Task(
                         new Work.Send(transfer, route, form),
                         from,
                         taskPosition,
                         granularityOf(source),
+                        turns,
                         reads,
                         Optional.empty()));
             }
-            Work receive = new Work.Receive(transfer, route);
-            View target = new View(toValue, rect, sliced);
+            Work receive = new Work.Receive(transfer, route, source.wide());
+            View target = source.withRows(rows).in(toValue);
             for (int node : route) {
-                add(receive, node, granularityOf(source), List.of(), target);
+                add(receive, node, granularityOf(source), turns, gates, target);
             }
         }
     }
 
-    private static Granularity granularityOf(View view) {
+    static Granularity granularityOf(View view) {
         return view.sliced() ? Granularity.MICRO_BATCH : Granularity.ONCE;
     }
 }

@@ -40,7 +40,10 @@ public final class LocalValue {
             if (written >= 0) {
                 LocalValue value = touch(values, task, task.write().get(), tasksOfOneNode);
                 value.writers.add(position);
-                value.bytes += inPlace ? 0 : task.write().get().rect().bytes();
+                value.bytes += inPlace
+                        ? 0
+                        : (long) (task.turns().share()
+                                * task.write().get().rect().bytes());
             }
         }
         return values;

@@ -2,17 +2,24 @@ package dev.weft.planner.task;
 
 import dev.weft.language.Cancellation;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Turns;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A block operation on one node, repeated for each slice of the batch. It waits only for the earlier tasks of its node
+ * A block operation on one node, repeated for each slice of the batch that is among its turns. It waits only for the earlier tasks of its node
  * that touch the same memory, and for its message or import.
  */
 public record Task(
-        Work work, int node, TaskPosition origin, Granularity granularity, List<View> reads, Optional<View> write) {
+        Work work,
+        int node,
+        TaskPosition origin,
+        Granularity granularity,
+        Turns turns,
+        List<View> reads,
+        Optional<View> write) {
     /**
      * The least work in a strip of a product. A smaller one would be over before a sleeping thread has woken to take
      * the next.
@@ -29,7 +36,7 @@ public record Task(
 
     /** The task's floating-point operations, if those of an element-wise formula count as one. */
     public double flops() {
-        double written = write.isPresent() ? write.get().rect().elements() : 0;
+        double written = write.isPresent() ? write.get().elements() : 0;
         return switch (work) {
             case Work.Multiply multiply -> 2 * written * multiply.terms().length();
             case Work.MultiplyUnpacked multiply ->
@@ -45,6 +52,11 @@ public record Task(
      */
     public boolean canWait() {
         return granularity == Granularity.GROUP && !(work instanceof Work.Aggregate && !work.continues());
+    }
+
+    /** Whether it writes partial sums that add in any order. */
+    public boolean writesWide() {
+        return write.isPresent() && write.get().wide();
     }
 
     public List<View> views() {
@@ -74,7 +86,18 @@ public record Task(
         }
         Span rows = rows();
         int size = granularity.rows(layout);
-        return (rows.to() - 1) / size - rows.from() / size + 1;
+        return turns.countBefore((rows.to() - 1) / size + 1) - turns.countBefore(rows.from() / size);
+    }
+
+    /** The order in which one slice of a send visits the nodes of its route. */
+    public List<Integer> route(Span slice) {
+        Work.Send send = (Work.Send) work;
+        return BroadcastTree.turned(send.route(), send.transfer() + turns.countBefore(slice.from() / slice.length()));
+    }
+
+    /** The share of its rows that are in its turns. */
+    public double share(Layout layout) {
+        return turns.isAll() ? 1 : Math.min(1, (double) sliceCount(layout) * layout.microBatch() / rows().length());
     }
 
     /**
@@ -85,7 +108,7 @@ public record Task(
         if (threads == 1 || granularity != Granularity.MICRO_BATCH || !(work instanceof Work.Multiply)) {
             return 1;
         }
-        long byWidth = Math.round((double) write.orElseThrow().rect().cols().length() / STRIP_COLS_MIN);
+        long byWidth = Math.round((double) write.orElseThrow().elements() / rows().length() / STRIP_COLS_MIN);
         long byWork = (long) (flops() / sliceCount(layout) / STRIP_FLOPS_MIN);
         return Math.clamp(Math.min(byWidth, byWork), 1, threads);
     }
@@ -94,9 +117,12 @@ public record Task(
         Span rows = rows();
         long size = granularity.rows(layout);
         List<Span> slices = new ArrayList<>();
-        for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
+        for (long slice = rows.from() / size; slice * size < rows.to(); slice++) {
             Cancellation.pass();
-            slices.add(new Span(from, (int) Math.min(rows.to(), (from / size + 1) * size)));
+            if (turns.include((int) slice)) {
+                slices.add(new Span(
+                        (int) Math.max(rows.from(), slice * size), (int) Math.min(rows.to(), (slice + 1) * size)));
+            }
         }
         return slices;
     }

@@ -32,6 +32,17 @@ public sealed interface Work {
     /** A product whose left operand was fetched without its zeros. It has the bits of the dense product. */
     record MultiplySparse(Operator.Product product, Span terms, double density, boolean continues) implements Work {}
 
+    /** Adds the partial sums that it reads to those that it writes. */
+    record AddSums() implements Work {
+        @Override
+        public boolean continues() {
+            return true;
+        }
+    }
+
+    /** Rounds partial sums that are complete to float32. */
+    record FinishSums() implements Work {}
+
     record Compute(Operator.Apply apply) implements Work {}
 
     record Aggregate(Operator.Reduce reduce, boolean continues) implements Work {}
@@ -83,7 +94,8 @@ public sealed interface Work {
      */
     record Send(int transfer, List<Integer> route, ValueProperties.Form form) implements Work {}
 
-    record Receive(int transfer, List<Integer> route) implements Work {}
+    /** @param continues whether it adds partial sums to those that it writes. It then reads the same gate as their sender, if any */
+    record Receive(int transfer, List<Integer> route, boolean continues) implements Work {}
 
     /** Takes over a tile that an earlier frame exported. */
     record Import(Slot slot) implements Work {}

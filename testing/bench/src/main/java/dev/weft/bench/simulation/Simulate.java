@@ -41,8 +41,26 @@ public final class Simulate implements Runnable {
 
     @CommandLine.Option(
             names = "--gigaflops",
-            description = "Of the mean core in a large product (default: ${DEFAULT-VALUE}).")
-    double gigaflops = 200;
+            description = "Of the mean core in a large product of float32 (default: ${DEFAULT-VALUE}).")
+    double gigaflops = 150;
+
+    @CommandLine.Option(
+            names = "--byte-nanos",
+            description = "The processor time of a byte, at both ends together (default: ${DEFAULT-VALUE}).")
+    double byteNanos = 11.7;
+
+    @CommandLine.Option(names = "--message-micros", description = "The same of a message (default: ${DEFAULT-VALUE}).")
+    double messageMicros = 530;
+
+    @CommandLine.Option(
+            names = "--latency-micros",
+            description = "From one busy node to another (default: ${DEFAULT-VALUE}).")
+    double latencyMicros = 1800;
+
+    @CommandLine.Option(
+            names = "--gigabits",
+            description = "That a node can send in a second, and receive (default: no limit).")
+    double gigabits = Double.POSITIVE_INFINITY;
 
     /**
      * Mixed precision sends 45% of the bytes. It is off as it is for a model; choose it to simulate one that has it.
@@ -123,13 +141,15 @@ public final class Simulate implements Runnable {
         double flops = 6.0 * Workload.parameters(hidden()) * workload.batch() / (provisional ? 2 : 1);
         System.out.printf(
                 Locale.ROOT,
-                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
+                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %.1f GB, and %d messages a node; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
                 mean.seconds(),
                 100 * flops / mean.seconds() / (1e9 * gigaflops * cores * workers()),
                 mean.arithmetic(),
                 mean.links(),
                 mean.slowestNode(),
                 mean.roundTrip(),
+                outcome.bytes() / 1e9 / iterations,
+                outcome.messages() / iterations / workers(),
                 outcome.shifts(),
                 outcome.firstPlan().seconds(),
                 layout.microBatch(),
@@ -144,7 +164,8 @@ public final class Simulate implements Runnable {
                         Geometry.parse(geometry),
                         workers(),
                         machine,
-                        LinkCosts.NETWORK,
+                        new LinkCosts(byteNanos * gigaflops, 1e3 * messageMicros * gigaflops, 1e-6 * latencyMicros),
+                        1e9 * gigabits / Byte.SIZE,
                         new RecordedSpeeds(recorded()),
                         !fixedShares,
                         seed)

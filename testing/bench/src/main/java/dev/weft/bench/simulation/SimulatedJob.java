@@ -62,7 +62,7 @@ final class SimulatedJob {
     private int frames;
     private int shifts;
 
-    record Outcome(Plan firstPlan, List<IterationTime> times, int shifts) {}
+    record Outcome(Plan firstPlan, List<IterationTime> times, long bytes, long messages, int shifts) {}
 
     SimulatedJob(
             Program program,
@@ -70,6 +70,7 @@ final class SimulatedJob {
             int count,
             Machine machine,
             LinkCosts links,
+            double bytesPerSecond,
             RecordedSpeeds speeds,
             boolean shifting,
             long seed) {
@@ -85,7 +86,7 @@ final class SimulatedJob {
                         machine.memoryBytes()))
                 .toList();
         Plan plan = Planner.plan(program, geometry, machines, links);
-        var world = new SimulatedNode.World(time, nodes, machine, links, random);
+        var world = new SimulatedNode.World(time, nodes, machine, links, bytesPerSecond, random);
         List<NodeProcessId> workers = new ArrayList<>();
         List<AttemptAssignment.AssignedNode> assigned = new ArrayList<>();
         for (int index : plan.layout().machines()) {
@@ -125,7 +126,12 @@ final class SimulatedJob {
                 () -> IntStream.range(0, nodes.size()).forEach(place -> report(place, Optional.empty())));
         grant(iterations);
         time.runUntil(() -> grants.finished() >= iterations);
-        return new Outcome(first, log.times(), shifts);
+        return new Outcome(
+                first,
+                log.times(),
+                nodes.stream().mapToLong(node -> node.profile().bytesSent()).sum(),
+                nodes.stream().mapToLong(SimulatedNode::messagesSent).sum(),
+                shifts);
     }
 
     private void report(int place, Optional<RunProfile> wholeIterations) {

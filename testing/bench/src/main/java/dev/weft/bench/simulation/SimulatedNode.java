@@ -36,9 +36,18 @@ final class SimulatedNode {
     private static final double STALL_SECONDS = 0.015;
     private static final double SHARE_IN_STALLS = 0.25;
 
-    /** What all nodes of a simulation share. */
+    /**
+     * What all nodes of a simulation share.
+     *
+     * @param bytesPerSecond what each node's cable carries in either direction
+     */
     record World(
-            EventQueue time, List<SimulatedNode> nodes, Machine machine, LinkCosts links, RandomGenerator random) {}
+            EventQueue time,
+            List<SimulatedNode> nodes,
+            Machine machine,
+            LinkCosts links,
+            double bytesPerSecond,
+            RandomGenerator random) {}
 
     /** One execution of a frame. */
     private static final class Frame {
@@ -110,6 +119,9 @@ final class SimulatedNode {
     private double finishedAt;
     private double lastIterationSeconds;
     private int turn;
+    private long messagesSent;
+    private double outboundFreeAt;
+    private double inboundFreeAt;
 
     SimulatedNode(World world, DoubleFunction<RecordedSpeeds.Slowdown> slowdown, LongConsumer finished) {
         this.world = world;
@@ -159,6 +171,10 @@ final class SimulatedNode {
         core.linksDoneAt = Math.max(time.now(), core.linksDoneAt) + length;
         core.doneAt += length;
         return core.linksDoneAt;
+    }
+
+    long messagesSent() {
+        return messagesSent;
     }
 
     RunProfile profile() {
@@ -238,7 +254,7 @@ final class SimulatedNode {
                 double bytes = share * Estimator.bytes(operation.task(), frame.layout.wire());
                 send(
                         new Message(frame.number, send.transfer(), rows.from(), bytes),
-                        BroadcastTree.turned(send.route(), send.transfer() + rows.from() / rows.length()));
+                        operation.task().route(rows));
             }
             case Work.Export _ -> {
                 frame.exports.get(operation.index).made = true;
@@ -279,9 +295,16 @@ final class SimulatedNode {
     private void send(Message message, List<Integer> route) {
         bytesSent += message.bytes;
         SimulatedNode next = world.nodes.get(route.getFirst());
-        time.at(
-                carry(message) + world.links.latencySeconds(),
-                () -> time.at(next.carry(message), () -> next.receive(message, route.subList(1, route.size()))));
+        messagesSent++;
+        double leavesAt = Math.max(carry(message), outboundFreeAt);
+        outboundFreeAt = leavesAt + message.bytes / world.bytesPerSecond;
+        time.at(leavesAt + world.links.latencySeconds(), () -> next.arrive(message, route.subList(1, route.size())));
+    }
+
+    /** Takes in a message whose first byte has reached the node's cable. */
+    private void arrive(Message message, List<Integer> onward) {
+        inboundFreeAt = Math.max(time.now(), inboundFreeAt) + message.bytes / world.bytesPerSecond;
+        time.at(inboundFreeAt, () -> time.at(carry(message), () -> receive(message, onward)));
     }
 
     private void receive(Message message, List<Integer> onward) {

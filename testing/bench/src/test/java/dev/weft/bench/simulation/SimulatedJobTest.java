@@ -48,7 +48,16 @@ final class SimulatedJobTest {
     }
 
     private static SimulatedJob.Outcome run(Program program, RecordedSpeeds speeds, boolean shifting) {
-        return new SimulatedJob(program, Geometry.DEFAULT, NODES, MACHINE, LinkCosts.NETWORK, speeds, shifting, 1)
+        return new SimulatedJob(
+                        program,
+                        Geometry.DEFAULT,
+                        NODES,
+                        MACHINE,
+                        LinkCosts.NETWORK,
+                        Double.POSITIVE_INFINITY,
+                        speeds,
+                        shifting,
+                        1)
                 .run(12);
     }
 

@@ -1,0 +1,173 @@
+package dev.weft.executor.run;
+
+import static dev.weft.executor.run.ExecutorTest.pick;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Precision;
+import dev.weft.language.Program;
+import dev.weft.language.Step;
+import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.NetworkDesign.InitialWeights;
+import dev.weft.language.network.NetworkDesign.Normalization;
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.StandardNetwork.Activation;
+import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.schedule.FrameScheduler;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Grid;
+import dev.weft.tensor.Summation;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sums that add in any order have the interpreter's bits, by whichever routes they come together. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class AnyOrderSumsTest {
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("executor.seeds", 4));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void onAnyLayoutAndWithAnyLackOfMemory(int seed) throws IOException {
+        Random random = new Random(seed * 86_028_121L);
+        NetworkDesign design = seed % 2 == 0
+                ? NetworkDesign.PLAIN
+                : new NetworkDesign(pick(random, 1, 2), pick(random, Normalization.values()), InitialWeights.AUTO, 0);
+        int width = pick(random, 512, 601, 790);
+        Program program = network(
+                List.of(width, pick(random, 300, width), width),
+                pick(random, Activation.RELU, Activation.GELU),
+                design,
+                pick(random, 1, 130, 300));
+
+        ExecutorTest.check(program, random);
+        ShortOfMemoryTest.checkAnyThrift(program, random);
+    }
+
+    @Test
+    void whenNodesTakeTurnsAndLeaveOutWhatAGateCloses() throws IOException {
+        Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 290);
+        Layout layout = layout(program, 13, 4);
+        assertThat(tasks(program, layout))
+                .anyMatch(task -> task.work() instanceof Work.Receive
+                        && !task.turns().isAll()
+                        && !task.reads().isEmpty());
+
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
+    void whenThreadsShareAProduct() throws IOException {
+        Program program = network(List.of(1300, 1300), Activation.RELU, NetworkDesign.PLAIN, 256);
+        Layout layout = layout(program, 4, 128);
+        assertThat(tasks(program, layout)).anyMatch(task -> task.writesWide() && task.stripCount(layout, 3) > 1);
+
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(layout, -1, 3)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
+    void whenANodeHasTwoPartsOfOneSum() throws IOException {
+        Program program = network(List.of(800, 800), Activation.RELU, NetworkDesign.PLAIN, 130);
+        Layout planned = layout(program, 9, 16);
+        Layout layout = planned.withHomes(planned.homes().stream()
+                .map(home -> new Layout.Home(
+                        home.slot(),
+                        home.tiles().stream()
+                                .map(tile -> new Tile(tile.rect(), tile.node() / 2))
+                                .toList()))
+                .toList());
+        assertThat(tasks(program, layout)).anyMatch(task -> task.work() instanceof Work.AddSums);
+
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    private static Layout layout(Program program, int nodes, int microBatch) {
+        return Planner.plan(
+                        program,
+                        Geometry.parse("nodes = %d, layout = pipeline, micro_batch = %d".formatted(nodes, microBatch)),
+                        Collections.nCopies(nodes, new Machine(1e11, 1, 1L << 30)),
+                        LinkCosts.LOOPBACK)
+                .layout();
+    }
+
+    private static List<Task> tasks(Program program, Layout layout) {
+        Frame iteration = Planner.steadyIteration(program);
+        return new FrameScheduler(layout, iteration, _ -> true).next(iteration).tasks();
+    }
+
+    private static Program network(List<Integer> hidden, Activation activation, NetworkDesign design, int batch) {
+        var options = new StandardNetwork.Options(
+                StandardNetwork.Task.CLASSIFICATION,
+                hidden,
+                activation,
+                0,
+                false,
+                design,
+                ProgramCompiler.PLAIN_DESCENT);
+        return new InAnyOrder(Precision.INT8.applyTo(ExecutorTest.bind(StandardNetwork.text(options), batch, 13, 5)));
+    }
+
+    /** Adds even short sums in any order, so that a small network has some that cross many nodes in both directions. */
+    private static final class InAnyOrder implements Program {
+        private final Program ordered;
+        private final IdentityHashMap<Step, Step> steps = new IdentityHashMap<>();
+
+        InAnyOrder(Program ordered) {
+            this.ordered = ordered;
+        }
+
+        @Override
+        public synchronized Step step(long iteration) {
+            return steps.computeIfAbsent(ordered.step(iteration), InAnyOrder::rewritten);
+        }
+
+        private static Step rewritten(Step step) {
+            List<Operator> operators = step.operators().stream()
+                    .map(operator -> operator instanceof Operator.Product product
+                                    && product.shape().batched()
+                                    && product.summation().quantizes()
+                            ? product.with(Summation.inAnyOrder(
+                                    product.summation().left(), Grid.of(Anchor.innerLength(product, step.operators()))))
+                            : operator)
+                    .toList();
+            return new Step(operators, step.state(), step.result(), step.updates());
+        }
+
+        @Override
+        public long steadyFrom() {
+            return ordered.steadyFrom();
+        }
+
+        @Override
+        public Optional<Step> scoring(long version, int rows) {
+            return ordered.scoring(version, rows);
+        }
+
+        @Override
+        public long heapBytes() {
+            return ordered.heapBytes();
+        }
+    }
+}
