@@ -41,10 +41,13 @@ public sealed interface DriverCommand {
      */
     record WriteLosses(long attempt, List<IterationLoss> losses) implements DriverCommand {}
 
-    /** Have the cluster take a node for down while it cannot be called, so that no file is sent to it either. */
+    /** Have the judge try a node that may be dead, or cut off in one direction. */
     record Doubt(String node) implements DriverCommand {}
 
-    /** Ask the planner whether these workers would be better used, and send {@code LayoutOutdated} if so. */
+    /** Tell the judge that a node which is up has failed the job. */
+    record Accuse(String node, String deed) implements DriverCommand {}
+
+    /** Ask the planner whether to change to these workers. If so, {@code NodesJoined} or {@code LayoutOutdated} follows. */
     record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
 
     /** Stop the attempt's nodes, and give up what they wrote and nobody committed. */

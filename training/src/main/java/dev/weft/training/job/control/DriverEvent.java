@@ -1,21 +1,20 @@
 package dev.weft.training.job.control;
 
+import dev.weft.cluster.health.Verdict;
 import dev.weft.training.input.Spool;
 import dev.weft.training.job.protocol.ProgressReport;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** What a driver tells the state machine. */
 public sealed interface DriverEvent {
     /**
      * Comes several times a second.
      *
-     * @param cold those of the living that have only just started, and whose kernels are not compiled yet
-     * @param troubled those of the living whose disks cannot be written
+     * @param verdicts by node id, on those of the living that are not well
      */
-    record Tick(List<NodeProcessId> alive, Set<NodeProcessId> cold, Set<NodeProcessId> troubled)
-            implements DriverEvent {}
+    record Tick(List<NodeProcessId> alive, Map<String, Verdict> verdicts) implements DriverEvent {}
 
     /**
      * What the work that is not iterations, such as sampling or judging, was last seen to do.
@@ -62,14 +61,17 @@ public sealed interface DriverEvent {
         }
     }
 
+    /** More nodes take part, from an iteration that has not been granted yet. */
+    record NodesJoined(long attempt, List<NodeProcessId> workers, long from) implements InAttempt {}
+
     /** A node refused its work, or has forgotten it. */
     record NodeDroppedOut(long attempt, String node, String reason) implements InAttempt {}
 
     /** A node answers, but cannot report yet, because it is still binding the program. */
     record NodeStarting(long attempt, String node) implements InAttempt {}
 
-    /** The driver has tried to call a node for so long, and goes on trying. */
-    record CallUnanswered(long attempt, String node, long forMillis) implements InAttempt {}
+    /** The driver has tried in vain to call a node, and goes on trying. */
+    record CallUnanswered(long attempt, String node) implements InAttempt {}
 
     record Fed(long attempt, Spool spool) implements InAttempt {}
 

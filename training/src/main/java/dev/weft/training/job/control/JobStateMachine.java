@@ -1,12 +1,9 @@
 package dev.weft.training.job.control;
 
-import static java.util.function.Predicate.not;
-
 import dev.weft.training.job.protocol.NodeFailure.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Takes a job from attempt to attempt until it ends. Times are in milliseconds, on any clock that never goes back.
@@ -25,15 +22,6 @@ public final class JobStateMachine {
     private static final int UNEXPECTED_FAILURES_MAX = 3;
     private static final int FAILURES_THAT_ARE_A_STALL = 3;
 
-    /**
-     * A job with less time left than this keeps its layout. A new one costs a commit and a reload, which it would not
-     * win back.
-     */
-    private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
-
-    private static final long FIRST_LOOK_MILLIS = 30_000;
-    private static final long LOOK_GAP_MILLIS_MAX = 300_000;
-
     private sealed interface Phase {}
 
     private record BackingOff(long until) implements Phase {}
@@ -46,15 +34,11 @@ public final class JobStateMachine {
 
     private final JobGoal goal;
     private final Curfew curfew;
-    private final BannedNodes bannedNodes = new BannedNodes();
+    private final Roster roster;
 
     private final FailureHistory failures = new FailureHistory();
     private Phase phase = new BackingOff(Long.MIN_VALUE);
-    private Optional<List<NodeProcessId>> alive = Optional.empty();
-    private Set<NodeProcessId> considered = Set.of();
     private Optional<String> setback;
-    private long openedAt;
-    private long consideredAt;
     private long tickedAt;
     private boolean hasTrained;
     private boolean samplingCancelled;
@@ -68,6 +52,7 @@ public final class JobStateMachine {
     public JobStateMachine(JobGoal goal, boolean inherited) {
         this.goal = goal;
         this.curfew = new Curfew(goal.deadline());
+        this.roster = new Roster(inherited);
         this.setback = Optional.of("Recovering: another gateway has taken the job over")
                 .filter(_ -> inherited);
     }
@@ -98,18 +83,7 @@ public final class JobStateMachine {
 
     private void learn(DriverEvent event, long now, List<DriverCommand> commands) {
         switch (event) {
-            case DriverEvent.Tick(var workers, var cold, var troubled) -> {
-                bannedNodes.setTroubled(troubled);
-                if (phase instanceof Running(var attempt)) {
-                    if (now - tickedAt > PAUSE_MILLIS) {
-                        attempt.forgiveSilence(now);
-                    }
-                    attempt.watch(workers, now);
-                    reconsider(attempt, trusted(workers, now), cold, now, commands);
-                }
-                alive = Optional.of(workers);
-                tickedAt = now;
-            }
+            case DriverEvent.Tick tick -> tick(tick, now, commands);
             case DriverEvent.Watched work -> curfew.watch(work, now);
             case DriverEvent.StopRequested _ -> curfew.stop();
             case DriverEvent.LayoutOutdated(long number, var reason) -> {
@@ -152,14 +126,24 @@ public final class JobStateMachine {
         }
     }
 
+    private void tick(DriverEvent.Tick tick, long now, List<DriverCommand> commands) {
+        roster.update(tick, now);
+        if (phase instanceof Running(var attempt)) {
+            if (now - tickedAt > PAUSE_MILLIS) {
+                attempt.forgiveSilence(now);
+            }
+            attempt.watch(tick.alive(), now, commands);
+            roster.reconsider(attempt, now).ifPresent(commands::add);
+        }
+        tickedAt = now;
+    }
+
     private boolean isCurrent(DriverEvent.InAttempt news) {
         return phase instanceof Running(var attempt) && attempt.number() == news.attempt();
     }
 
     private void begin(OpenedAttempt opening, List<NodeProcessId> offered, long now, List<DriverCommand> commands) {
-        considered = Set.copyOf(offered);
-        openedAt = now;
-        consideredAt = now;
+        roster.opened(opening.workers(), offered, now);
         failures.begin(now);
         Attempt attempt =
                 new Attempt(opening, goal, failuresInARow, standstillsInARow, failures::meanMillisBetween, now);
@@ -209,8 +193,8 @@ public final class JobStateMachine {
     }
 
     private void run(Attempt attempt, long now, List<DriverCommand> commands) {
-        if (layoutOutdated.isPresent() && !attempt.isRestoring()) {
-            attempt.endForNow();
+        if (layoutOutdated.isPresent()) {
+            attempt.giveWay(roster::verdict, now);
         }
         attempt.act(now, commands);
         hasTrained |= attempt.hasTrained();
@@ -240,7 +224,10 @@ public final class JobStateMachine {
         }
         failures.record(now);
         standstillsInARow += attempt.stoodStill() ? 1 : 0;
-        breakdown.culprits().forEach(worker -> bannedNodes.ban(worker, now));
+        breakdown
+                .culprits()
+                .forEach(
+                        worker -> roster.accuse(worker, breakdown.reason(), now).ifPresent(commands::add));
         setback = Optional.of("Recovering: " + breakdown.reason());
         close(attempt, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
         if (breakdown.kind() == Kind.SPOOL) {
@@ -252,41 +239,11 @@ public final class JobStateMachine {
         if (curfew.hasBegun(now)) {
             windDown(now, commands);
         }
-        if (phase instanceof BackingOff && now >= until && alive.isPresent()) {
-            List<NodeProcessId> trusted = trusted(alive.get(), now);
-            List<NodeProcessId> banned = alive.get().stream()
-                    .filter(worker -> bannedNodes.isBanned(worker, now))
-                    .toList();
-            phase = new Awaiting(trusted);
-            commands.add(new DriverCommand.Open(trusted, banned));
+        if (phase instanceof BackingOff && now >= until && roster.isKnown()) {
+            DriverCommand.Open open = roster.offer();
+            phase = new Awaiting(open.trusted());
+            commands.add(open);
         }
-    }
-
-    /**
-     * Gives the planner a look at each node that has joined, returned or served its ban since the attempt began. Spares get
-     * further looks, ever more rarely: a laggard may have recovered, or another job have given back its memory.
-     */
-    private void reconsider(
-            Attempt attempt,
-            List<NodeProcessId> trusted,
-            Set<NodeProcessId> cold,
-            long now,
-            List<DriverCommand> commands) {
-        // All would wait for a node that is still compiling, which takes it ten seconds on a busy machine.
-        List<NodeProcessId> warm = trusted.stream().filter(not(cold::contains)).toList();
-        boolean sparesDue = warm.size() > attempt.size()
-                && now - consideredAt >= Math.clamp(consideredAt - openedAt, FIRST_LOOK_MILLIS, LOOK_GAP_MILLIS_MAX);
-        if (attempt.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS && (sparesDue || !considered.containsAll(warm))) {
-            considered = Set.copyOf(trusted);
-            consideredAt = now;
-            commands.add(new DriverCommand.Reconsider(attempt.number(), trusted));
-        }
-    }
-
-    private List<NodeProcessId> trusted(List<NodeProcessId> workers, long now) {
-        return workers.stream()
-                .filter(worker -> !bannedNodes.isBanned(worker, now))
-                .toList();
     }
 
     private void close(Attempt attempt, String reason, long restUntil, List<DriverCommand> commands) {

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
  * An attempt that the catalog has recorded, and that is laid out.
  *
  * @param from the committed version that it starts from, or -1
- * @param restoring the committed version that it computes again, because its files are lost or to check an older release
+ * @param restoring the committed version that it computes again, because its files are lost
  * @param workers those that take part, in the layout's order
  * @param bytesPerNode about how much state each of them holds
  * @param iterationMillis a rough guess at the time of an iteration

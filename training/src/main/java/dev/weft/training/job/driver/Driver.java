@@ -201,6 +201,8 @@ final class Driver implements AutoCloseable {
                 closeAttempt();
             }
             case DriverCommand.Doubt(var node) -> cluster.membership().doubt(node);
+            case DriverCommand.Accuse(var node, var deed) ->
+                cluster.membership().observations().accuse(node, deed);
             case DriverCommand.CancelSampling _ -> sampling.cancel();
             case DriverCommand.End(var error) -> end(error, (finisher, run) -> finisher.finish(run, error));
             case DriverCommand.EndUnjudged(var error) ->

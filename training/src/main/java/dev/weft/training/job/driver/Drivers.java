@@ -4,8 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Registration;
-import dev.weft.cluster.health.Ailment;
-import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
@@ -14,7 +12,6 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
-import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeProfile;
@@ -29,12 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 
 /**
  * Keeps a driver for every active job while this gateway leads. Leadership is only a hint: should two gateways drive a
@@ -181,14 +176,7 @@ public final class Drivers implements AutoCloseable {
         if (active.isEmpty()) {
             return;
         }
-        List<NodeProcessId> workers = clusterPlanner.workers();
-        Set<NodeProcessId> troubled = workers.stream()
-                .filter(worker -> !cluster.membership()
-                        .verdict(worker.id())
-                        .without(Ailment.STARTING)
-                        .isFitFor(Duty.TRAINING))
-                .collect(Collectors.toSet());
-        DriverEvent tick = new DriverEvent.Tick(workers, clusterPlanner.coldWorkers(), troubled);
+        DriverEvent tick = new DriverEvent.Tick(clusterPlanner.workers(), clusterPlanner.verdicts());
         for (Job job : active) {
             Driver driver = drivers.computeIfAbsent(
                     job.id(), _ -> new Driver(cluster, store, feeds, validator, clusterPlanner, job));

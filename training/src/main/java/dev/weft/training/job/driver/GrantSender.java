@@ -160,14 +160,13 @@ final class GrantSender implements AutoCloseable {
 
     /** Repeats a call until it is answered. Only the state machine gives up on a node, which ends in an interrupt. */
     private <Q, R> R callUntilAnswered(Peer node, Endpoint<Q, R> endpoint, Q request) throws InterruptedException {
-        long since = cluster.clock().millis();
+
         while (true) {
             try {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
             } catch (Unreachable _) {
                 cluster.clock().sleep(JobCalls.RETRY_DELAY);
-                events.accept(new DriverEvent.CallUnanswered(
-                        assignment.run().attempt(), node.id(), cluster.clock().millis() - since));
+                events.accept(new DriverEvent.CallUnanswered(assignment.run().attempt(), node.id()));
             }
         }
     }

@@ -1,9 +1,9 @@
 package dev.weft.training.job.layout;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.rpc.Peer;
@@ -33,7 +33,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -66,12 +65,16 @@ public final class ClusterPlanner {
         return candidates().stream().map(Candidate::worker).toList();
     }
 
-    /** The workers whose kernels are not compiled yet. A node is first measured when they are. */
-    public Set<NodeProcessId> coldWorkers() {
-        return candidates().stream()
-                .filter(candidate -> candidate.capacity.flops() == 0)
-                .map(Candidate::worker)
-                .collect(toSet());
+    /** The verdicts on the workers that are not well. One is still starting until its kernels are compiled, and it is measured. */
+    public Map<String, Verdict> verdicts() {
+        Map<String, Verdict> verdicts = new HashMap<>();
+        for (Candidate candidate : candidates()) {
+            Verdict verdict = membership.verdict(candidate.member.id());
+            verdicts.put(
+                    candidate.member.id(), candidate.capacity.flops() == 0 ? verdict.with(Ailment.STARTING) : verdict);
+        }
+        verdicts.values().removeIf(Verdict.WELL::equals);
+        return verdicts;
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 
 /**
  * Decides which nodes a job uses, and with what shares, from attempt to attempt. It only advises; the driver acts. Before it
@@ -79,11 +80,19 @@ public final class LayoutController {
                         .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
     }
 
-    /** Looks at the nodes that do not take part: newcomers, and laggards that may have recovered. */
+    /** Leaves the nodes that are no longer trusted, if the job can do without them. Otherwise it looks at newcomers and laggards. */
     public Optional<Reassign> reconsider(
             AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
         if (attemptLayout.isEnding()) {
             return Optional.empty();
+        }
+        if (!Set.copyOf(trusted).containsAll(attemptLayout.assignment().workers())) {
+            return clusterPlanner
+                    .assignWithoutLaggards(job, attemptLayout.model, trusted, speedsFor(attemptLayout.model))
+                    .map(next -> {
+                        attemptLayout.giveWayTo(next, trusted);
+                        return new Reassign("a node is sick, or is to be away");
+                    });
         }
         speeds.measureAgain(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
         Optional<NodeAssignment> larger = clusterPlanner.larger(

@@ -3,7 +3,7 @@ package dev.weft.training.job.control;
 import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.knownbugs.KnownBug;
+import dev.weft.cluster.health.Ailment;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -113,32 +113,30 @@ final class JobStateMachineTest {
         World world = new World(2, ENDLESS);
         world.runFor(5_000);
         world.alive.add(new NodeProcessId("n2", "first", "node 2"));
-        world.cold.add(world.alive.getLast());
+        world.ailments.put(world.alive.getLast(), Ailment.STARTING);
         world.runFor(60_000);
         assertThat(world.attempt).isEqualTo(1);
 
-        world.cold.clear();
+        world.ailments.clear();
         world.runFor(5_000);
         assertThat(world.crew).hasSize(3);
     }
 
     @Test
-    @KnownBug(value = "new-attempt-takes-in-a-starting-node", failsWith = "the nodes of the attempt after the fault")
     void aNewNodeIsNotTakenInAfterAFaultEitherUntilItsKernelsAreCompiled() {
         World world = new World(3, ENDLESS);
         world.runFor(5_000);
         NodeProcessId starting = new NodeProcessId("n3", "first", "node 3");
         world.alive.add(starting);
-        world.cold.add(starting);
+        world.ailments.put(starting, Ailment.STARTING);
         world.runFor(5_000);
         world.alive.removeFirst();
         world.runUntil(() -> world.attempt == 2);
         assertThat(world.crew).as("the nodes of the attempt after the fault").doesNotContain(starting);
     }
 
-    /** A save takes two syncs, and a disk that needs 20 s for each reports no trouble. */
+    /** A save takes two syncs of 20 s. The judge is given 15 s to find that out. */
     @Test
-    @KnownBug(value = "one-slow-disk-holds-up-every-commit", failsWith = "the version committed within 30 s")
     void aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne() {
         World world = new World(3, ENDLESS);
         world.runUntil(() -> world.commits.size() == 3);
@@ -147,7 +145,9 @@ final class JobStateMachineTest {
         // A version that was saved before the fault may still be committed.
         world.runFor(1_000);
         long before = world.committed();
-        world.runFor(29_000);
+        world.runFor(14_000);
+        world.ailments.put(world.alive.getLast(), Ailment.SLOW_SYNCS);
+        world.runFor(15_000);
         assertThat(world.committed()).as("the version committed within 30 s").isGreaterThan(before);
     }
 
@@ -155,13 +155,13 @@ final class JobStateMachineTest {
     void aNodeWithABadDiskIsLeftOutForAsLongAsThatLasts() {
         World world = new World(3, ENDLESS);
         world.runFor(5_000);
-        world.troubled.add(world.alive.getLast());
+        world.ailments.put(world.alive.getLast(), Ailment.DISK_FAILING);
         world.breakLink(world.alive.getFirst(), world.alive.getLast());
         world.runFor(600_000);
         assertThat(world.crew).hasSize(2);
         assertThat(world.attempt).isEqualTo(2);
 
-        world.troubled.clear();
+        world.ailments.clear();
         world.runFor(5_000);
         assertThat(world.crew).hasSize(3);
     }
@@ -186,8 +186,8 @@ final class JobStateMachineTest {
         World world = new World(3, ENDLESS);
         world.iterationMillis = 1_000;
         assertThat(List.of(secondsOut(world, 60_000), secondsOut(world, 60_000), secondsOut(world, 2_000_000)))
-                .extracting(seconds -> seconds / 10)
-                .containsExactly(2L, 4L, 2L);
+                .extracting(seconds -> seconds / 5)
+                .containsExactly(3L, 6L, 3L);
     }
 
     private static long secondsOut(World world, long millisWellBefore) {
@@ -278,14 +278,15 @@ final class JobStateMachineTest {
         NodeProcessId walledOff = world.alive.getLast();
         world.iterationMillis = 1_000_000;
         world.runFor(5_200);
-        world.tell(new DriverEvent.CallUnanswered(1, walledOff.id(), 5_200));
+        world.tell(new DriverEvent.CallUnanswered(1, walledOff.id()));
         assertThat(world.status().stalledBecause()).contains("Waiting for node 2 to answer");
 
+        assertThat(world.doubted).containsExactly(walledOff.id());
         world.runFor(5_200);
-        world.tell(new DriverEvent.CallUnanswered(1, walledOff.id(), 10_400));
+        // The judge cannot call it either.
+        world.alive.remove(walledOff);
         world.runFor(1_000);
         assertThat(world.crew).hasSize(2).doesNotContain(walledOff);
-        assertThat(world.doubted).containsExactly(walledOff.id());
     }
 
     @Test
@@ -299,7 +300,7 @@ final class JobStateMachineTest {
         world.runFor(10_000);
         world.frozen.clear();
         world.runFor(400);
-        world.tell(new DriverEvent.CallUnanswered(1, world.alive.getLast().id(), 10_400));
+        world.tell(new DriverEvent.CallUnanswered(1, world.alive.getLast().id()));
         world.runFor(1_000);
         assertThat(world.attempt).isEqualTo(1);
     }
@@ -337,6 +338,64 @@ final class JobStateMachineTest {
         world.breakLink(nodes.get(2), nodes.get(1));
         world.runUntil(() -> world.attempt == 2);
         assertThat(world.crew).hasSize(4).doesNotContain(nodes.get(2));
+    }
+
+    @ParameterizedTest(name = "the death is known after {0} ms")
+    @ValueSource(longs = {100, 1_000})
+    void aDeathCostsOneNodeThoughAWitnessReportsLate(long millis) {
+        World world = new World(6, ENDLESS);
+        world.runFor(1_000);
+        List<NodeProcessId> nodes = world.crew;
+        world.frozen.addAll(nodes.subList(0, 2));
+        world.breakLink(nodes.get(2), nodes.get(1));
+        world.breakLink(nodes.get(3), nodes.get(0));
+        world.runFor(millis);
+        world.alive.removeFirst();
+        world.frozen.clear();
+        world.runFor(200);
+
+        assertThat(world.crew).isEqualTo(nodes.subList(1, 6));
+    }
+
+    @Test
+    void aLongFirstIterationIsNoStallWhileTheNodesWork() {
+        World world = new World(3, ENDLESS);
+        world.initializationMillis = 40_000;
+        world.runFor(20_000);
+        assertThat(world.status().stalledBecause()).isEmpty();
+
+        world.frozen.add(world.alive.getLast());
+        world.runFor(6_000);
+        assertThat(world.status().stalledBecause()).isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AWAY, 10", "AWAY, 30000", "SLOW_READS, 10000", "SLOW_LINK, 10"})
+    void aNodeIsLeftAtACommitThatLosesNoIteration(Ailment ailment, long iterationMillis) {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = iterationMillis;
+        world.commitMillis = 2_000;
+        world.runFor(100_000);
+        world.ailments.put(world.alive.getLast(), ailment);
+        world.runUntil(() -> world.crew.isEmpty());
+
+        assertThat(world.committed()).isEqualTo(world.iteration);
+        assertThat(world.now).isLessThan(105_000 + 3 * iterationMillis);
+        world.runFor(100);
+        assertThat(world.crew).isEqualTo(world.alive.subList(0, 2));
+    }
+
+    @Test
+    void noCommitIsWaitedForAtThePaceOfANodeThatKeepsPausing() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 8_000;
+        world.runFor(100_000);
+        world.iterationMillis = 32_000;
+        world.runFor(10_000);
+        world.ailments.put(world.alive.getLast(), Ailment.PAUSES);
+        world.runFor(7_000);
+
+        assertThat(world.crew).isEqualTo(world.alive.subList(0, 2));
     }
 
     @Test

@@ -2,6 +2,10 @@ package dev.weft.training.job.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Evidence;
+import dev.weft.cluster.health.Judge;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.executor.WorkCounters;
 import dev.weft.training.input.Spool;
 import dev.weft.training.job.protocol.Grant;
@@ -9,16 +13,20 @@ import dev.weft.training.job.protocol.NodeFailure;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.version.IterationLoss;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,8 +39,8 @@ final class World {
 
     final List<NodeProcessId> alive = new ArrayList<>();
     final Set<NodeProcessId> frozen = new HashSet<>();
-    final Set<NodeProcessId> cold = new HashSet<>();
-    final Set<NodeProcessId> troubled = new HashSet<>();
+    /** What the judge has found by other evidence than the job's. */
+    final Map<NodeProcessId, Ailment> ailments = new HashMap<>();
     /** The nodes that the planner has no use for. */
     final Set<NodeProcessId> spares = new HashSet<>();
     /** The nodes that save a version at once, however long the others take. */
@@ -72,6 +80,8 @@ final class World {
     List<NodeProcessId> crew = List.of();
     Optional<DriverCommand.End> end = Optional.empty();
 
+    private final Judge judge = new Judge();
+    private final Map<String, String> accusations = new HashMap<>();
     private final JobStateMachine jobStateMachine;
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::order));
@@ -132,10 +142,22 @@ final class World {
     }
 
     private void tick() {
-        tell(new DriverEvent.Tick(List.copyOf(alive), Set.copyOf(cold), Set.copyOf(troubled)));
+        tell(new DriverEvent.Tick(List.copyOf(alive), verdicts()));
         watched.ifPresent(this::tell);
         crew.stream().filter(this::isWell).forEach(node -> tell(report(node, List.of(), List.of(), Optional.empty())));
         after(100, this::tick);
+    }
+
+    private Map<String, Verdict> verdicts() {
+        judge.track(alive.stream().map(NodeProcessId::id).collect(Collectors.toSet()));
+        Evidence evidence = new Evidence(List.of(), Map.of(), Map.copyOf(accusations));
+        accusations.clear();
+        alive.forEach(node -> judge.heard(node.id(), node.boot(), evidence));
+        judge.tick(Duration.ofMillis(100));
+        Map<String, Verdict> verdicts = new HashMap<>(judge.verdicts());
+        ailments.forEach((node, ailment) ->
+                verdicts.put(node.id(), judge.verdict(node.id()).with(ailment)));
+        return verdicts;
     }
 
     private void obey(DriverCommand command) {
@@ -172,6 +194,7 @@ final class World {
                 unjudged = true;
             }
             case DriverCommand.Doubt(var node) -> doubted.add(node);
+            case DriverCommand.Accuse(var node, var deed) -> accusations.put(node, deed);
             case DriverCommand.CancelSampling _ -> samplingCancelled = true;
             case DriverCommand.DiscardSpools _ -> {}
         }
@@ -292,7 +315,7 @@ final class World {
                         .findFirst(),
                 failure,
                 Optional.empty(),
-                WorkCounters.NONE));
+                new WorkCounters(0, 0, computing && crew.stream().allMatch(this::isWell) ? now : 0, 0)));
     }
 
     private boolean isWell(NodeProcessId node) {

@@ -11,9 +11,9 @@ import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.records.Job;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class DriverTest {
@@ -29,7 +29,7 @@ final class DriverTest {
         });
         try (ClusterNode node = new MemoryCluster().addNode();
                 Driver driver = new Driver(node, null, null, null, null, job)) {
-            assertThatThrownBy(() -> driver.handle(new DriverEvent.Tick(unreadable, Set.of(), Set.of())))
+            assertThatThrownBy(() -> driver.handle(new DriverEvent.Tick(unreadable, Map.of())))
                     .isSameAs(error);
             assertThat(driver.isClosed()).isTrue();
         }
