@@ -8,7 +8,8 @@ import java.util.List;
  * One node's part in one attempt of a job.
  *
  * @param id the same on all nodes, and never used again: nodes of different runs do not hear each other
- * @param peers in the order of {@link Layout#machines}, this node included
+ * @param peers in the order of {@link Layout#machines}, this node included. Those after the layout's last place are
+ *     {@linkplain Retiling.Joining joining}, with the iteration after {@code fromVersion}
  * @param fromVersion the committed version to continue, or -1 to make version 0 first
  * @param memoryBytes the most that the run may take, which is all that was free when it began
  * @param account what it holds of the memory that it shares with the node's other runs
@@ -35,7 +36,7 @@ public record RunSpec(
     }
 
     public long lastFixedIteration() {
-        return lastFixedIteration(fromVersion);
+        return self < layout.nodeCount() ? lastFixedIteration(fromVersion) : fromVersion;
     }
 
     /** Where a node's executor listens. */

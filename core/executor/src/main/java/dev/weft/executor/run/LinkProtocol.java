@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,14 +32,18 @@ final class LinkProtocol {
     record Greeting(String runId, int node) {}
 
     private final PeerConnection channel;
-    private final int nodeCount;
-    private final ByteBuffer header;
+    private final IntSupplier nodes;
+    private ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
     private volatile long bytesRead;
 
     LinkProtocol(PeerConnection channel, int nodeCount) {
+        this(channel, () -> nodeCount);
+    }
+
+    /** @param nodes how many the run has, which grows when some join */
+    LinkProtocol(PeerConnection channel, IntSupplier nodes) {
         this.channel = channel;
-        this.nodeCount = nodeCount;
-        this.header = ByteBuffer.allocateDirect(HEADER_BYTES + nodeCount * Integer.BYTES);
+        this.nodes = nodes;
     }
 
     static int checksum(MemorySegment bytes) {
@@ -76,6 +81,7 @@ final class LinkProtocol {
     /** Writes a message, and returns how many bytes that took. */
     long write(Envelope envelope) throws IOException {
         BlockMessage message = envelope.message();
+        makeRoom(envelope.onward().size());
         header.clear()
                 .putInt(message.length())
                 .putInt(envelope.onward().size())
@@ -110,9 +116,11 @@ final class LinkProtocol {
         int transfer = header.getInt();
         int row = header.getInt();
         int combinedChecksum = header.getInt();
+        int nodeCount = nodes.getAsInt();
         if (length < 0 || length > BlockMessage.LENGTH_MAX || hops < 0 || hops > nodeCount) {
             throw new IOException("A malformed message header");
         }
+        makeRoom(hops);
         fill(header.clear().limit(hops * Integer.BYTES));
         List<Integer> onward = new ArrayList<>(hops);
         while (header.hasRemaining()) {
@@ -137,6 +145,12 @@ final class LinkProtocol {
         address.putLong(frame).putInt(transfer).putInt(row);
         onward.forEach(address::putInt);
         return checksum(MemorySegment.ofArray(address.array()));
+    }
+
+    private void makeRoom(int hops) {
+        if (header.capacity() < HEADER_BYTES + hops * Integer.BYTES) {
+            header = ByteBuffer.allocateDirect(HEADER_BYTES + 2 * hops * Integer.BYTES);
+        }
     }
 
     private ByteBuffer fill(ByteBuffer buffer) throws IOException {

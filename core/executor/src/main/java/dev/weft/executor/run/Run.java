@@ -28,9 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -89,6 +87,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         if (retiling.from() <= spec.lastFixedIteration()) {
             throw new IllegalArgumentException("Too early for new shares: " + retiling.from());
         }
+        retiling.joining().ifPresent(joining -> links.admit(joining.before().nodeCount(), joining.newcomers()));
         retilings.put(retiling.from(), retiling);
     }
 
@@ -151,29 +150,22 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
 
     /** Plans frame after frame. It stays a frame ahead of the compute threads, as far as the layout is known. */
     private void plan() throws InterruptedException {
-        ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec));
+        ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec, retilings));
         if (spec.fromVersion() >= 0) {
             load(scheduleStream.scheduler());
         }
         Dataflow flow = null;
-        for (long number = 0; ; number++) {
+        while (true) {
             long iteration = scheduleStream.iteration();
             readyQueue.awaitNeed(iteration, iteration > spec.lastFixedIteration());
-            Schedule schedule = runCallbacks.plan(
-                    () -> dueAt(iteration).flatMap(scheduleStream::adopt).orElseGet(scheduleStream::next));
+            ScheduleStream.Numbered next = runCallbacks.plan(scheduleStream::next);
+            Schedule schedule = next.schedule();
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
                 flow = runCallbacks.plan(() -> new Dataflow(schedule, scheduleStream.layout(), spec.threads()));
             }
-            readyQueue.begin(new FrameExecution(number, iteration, flow, pool));
+            readyQueue.begin(new FrameExecution(next.number(), iteration, flow, pool));
         }
-    }
-
-    private Optional<Retiling> dueAt(long iteration) {
-        Optional<Retiling> due =
-                Optional.ofNullable(retilings.floorEntry(iteration)).map(Map.Entry::getValue);
-        retilings.headMap(iteration, true).clear();
-        return due;
     }
 
     private void load(FrameScheduler scheduler) {

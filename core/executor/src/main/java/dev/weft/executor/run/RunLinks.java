@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The connections between this node and the other nodes of a run, each with a thread of its own. A reading thread never waits for the
@@ -45,6 +46,7 @@ final class RunLinks {
     private final Map<LinkProtocol, Watch> inbound = new ConcurrentHashMap<>();
 
     private volatile int unsavedSeconds;
+    private volatile List<RunSpec.Peer> peers;
 
     private static final class Watch {
         final int peer;
@@ -65,12 +67,20 @@ final class RunLinks {
             RunMeter meter,
             Consumer<BlockMessage> inbox) {
         this.spec = spec;
+        this.peers = spec.peers();
         this.handshake = handshake;
         this.pool = pool;
         this.threads = threads;
         this.meter = meter;
         this.inbox = inbox;
         threads.start("watch", -1, this::watch);
+    }
+
+    /** Learns of nodes that take the places from one on. A call may be repeated. */
+    synchronized void admit(int firstPlace, List<RunSpec.Peer> newcomers) {
+        if (firstPlace == peers.size()) {
+            peers = Stream.concat(peers.stream(), newcomers.stream()).toList();
+        }
     }
 
     /** Opens the connections that a schedule will use, all at once instead of one by one along the pipeline. */
@@ -101,14 +111,12 @@ final class RunLinks {
 
     /** Reads a peer's connection until the run ends, and then closes it. */
     boolean accept(PeerConnection channel, int peer) {
-        if (peer < 0
-                || peer >= spec.peers().size()
-                || !spec.peers().get(peer).nodeId().equals(channel.peerId())) {
+        if (peer < 0 || peer >= peers.size() || !peers.get(peer).nodeId().equals(channel.peerId())) {
             return false;
         }
         return threads.start("from-" + peer, peer, () -> {
             try (channel) {
-                receive(new LinkProtocol(channel, spec.peers().size()), peer);
+                receive(new LinkProtocol(channel, () -> peers.size()), peer);
             }
         });
     }
@@ -137,14 +145,13 @@ final class RunLinks {
     }
 
     private void transmit(int peer, BlockingQueue<Envelope> outbox) throws IOException, InterruptedException {
-        RunSpec.Peer address = spec.peers().get(peer);
+        RunSpec.Peer address = peers.get(peer);
         try (SocketChannel channel = SocketChannel.open()) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
             channel.socket().connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS_MAX);
             PeerConnection peerConnection = handshake.initiate(channel, address.nodeId());
             LinkProtocol.greet(peerConnection, new LinkProtocol.Greeting(spec.id(), spec.self()));
-            LinkProtocol linkProtocol =
-                    new LinkProtocol(peerConnection, spec.peers().size());
+            LinkProtocol linkProtocol = new LinkProtocol(peerConnection, () -> peers.size());
             RunMeter.Share share = meter.sendingTo(address.nodeId());
             while (true) {
                 Envelope envelope = outbox.poll(1, TimeUnit.SECONDS);

@@ -2,6 +2,7 @@ package dev.weft.executor.run;
 
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
+import dev.weft.language.Slot;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
@@ -9,7 +10,15 @@ import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Schedule;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 
 /**
  * A node's schedules, one after another. Every node of a run derives the same series from the same retilings.
@@ -26,23 +35,35 @@ final class ScheduleStream {
 
     private static final int ITERATIONS_TO_SETTLE = 8;
 
+    /** A newcomer cannot know how many frames went before, so the count then leaps to this many for each node. */
+    private static final long FRAMES_PER_NODE = 1L << 40;
+
+    /** @param number by which the nodes tell whose message is for this frame */
+    record Numbered(long number, Schedule schedule) {}
+
     private final RunSpec spec;
     private final Frame steady;
-    private final Frames frames;
+    private final NavigableMap<Long, Retiling> retilings;
+    private final Queue<Numbered> planned = new ArrayDeque<>();
+    private final Set<Slot> slots = new LinkedHashSet<>();
     private final boolean longIterations;
+    private Frames frames;
+    private long number;
     private Layout layout;
     private FrameScheduler scheduler;
     private long iteration;
     private long retiledAt;
 
-    ScheduleStream(RunSpec spec) {
+    /** @param retilings by their first iterations. Others add to them, and this takes them out when they are due */
+    ScheduleStream(RunSpec spec, NavigableMap<Long, Retiling> retilings) {
+        this.retilings = retilings;
         this.spec = spec;
         this.steady = Planner.steadyIteration(spec.program());
         this.iteration = spec.fromVersion() + 1;
         this.retiledAt = iteration;
         this.frames = Planner.frames(spec.program(), iteration, spec.layout());
         this.layout = spec.layout();
-        this.scheduler = newScheduler();
+        this.scheduler = schedulerOf(layout);
         double flops = ArithmeticProfile.of(spec.program()).flops();
         this.longIterations = flops / layout.nodeCount() > LONG_ITERATION_FLOPS_PER_NODE;
     }
@@ -60,26 +81,78 @@ final class ScheduleStream {
         return scheduler;
     }
 
-    /** Returns the moves that lead to the retiling's layout, unless that holds already. */
-    Optional<Schedule> adopt(Retiling retiling) {
-        if (retiling.from() <= retiledAt) {
-            return Optional.empty();
+    Numbered next() {
+        Optional.ofNullable(retilings.floorEntry(iteration))
+                .map(Map.Entry::getValue)
+                .ifPresent(this::adopt);
+        retilings.headMap(iteration, true).clear();
+        if (planned.isEmpty()) {
+            Schedule schedule = scheduler.next(frames.next(iterationsMax()));
+            iteration += schedule.frame().completes();
+            add(schedule);
         }
-        FrameScheduler before = scheduler;
+        return planned.remove();
+    }
+
+    private int iterationsMax() {
+        boolean unsettled = longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE;
+        long untilJoining = retilings.values().stream()
+                .filter(retiling -> retiling.joining().isPresent() && retiling.from() > iteration)
+                .mapToLong(retiling -> retiling.from() - iteration)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return unsettled ? 1 : (int) Math.min(untilJoining, Integer.MAX_VALUE);
+    }
+
+    /** Plans the moves that lead to the retiling's layout, unless that holds already. */
+    private void adopt(Retiling retiling) {
+        if (retiling.layout().nodeCount() > layout.nodeCount()) {
+            beginAgain(retiling.joining().orElseThrow().before(), retiling.layout());
+        } else if (retiling.from() > retiledAt) {
+            moveTo(schedulerOf(retiling.layout()));
+        } else {
+            return;
+        }
         retiledAt = retiling.from();
         layout = retiling.layout();
-        scheduler = newScheduler();
-        return Optional.of(scheduler.takeOver(before));
     }
 
-    Schedule next() {
-        boolean unsettled = longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE;
-        Schedule schedule = scheduler.next(unsettled ? frames.next(1) : frames.next());
-        iteration += schedule.frame().completes();
-        return schedule;
+    /**
+     * Goes on as a run from the last version would, but with its tiles from the nodes' memory. What earlier frames have left is
+     * unknown to a newcomer. So the others first put the version where they would load it, and drop all else.
+     */
+    private void beginAgain(Layout before, Layout after) {
+        if (spec.self() < before.nodeCount()) {
+            moveTo(resuming(before));
+            Set<Slot> state = spec.program().step(iteration - 1).state().keySet();
+            List<Slot> others =
+                    slots.stream().filter(slot -> !state.contains(slot)).toList();
+            add(new Schedule(new Frame(List.of(), List.of(), List.of(), new LinkedHashMap<>(), others, 0), List.of()));
+        }
+        number = after.nodeCount() * FRAMES_PER_NODE;
+        scheduler = resuming(before);
+        moveTo(resuming(after));
+        frames = Planner.frames(spec.program(), iteration, after);
     }
 
-    private FrameScheduler newScheduler() {
-        return new FrameScheduler(layout, steady, node -> node == spec.self());
+    private void moveTo(FrameScheduler next) {
+        add(next.takeOver(scheduler));
+        scheduler = next;
+    }
+
+    private void add(Schedule schedule) {
+        schedule.frame().drops().forEach(slots::remove);
+        slots.addAll(schedule.frame().exports().keySet());
+        planned.add(new Numbered(number++, schedule));
+    }
+
+    private FrameScheduler resuming(Layout tiling) {
+        FrameScheduler fresh = schedulerOf(tiling);
+        fresh.resume(spec.program(), iteration - 1);
+        return fresh;
+    }
+
+    private FrameScheduler schedulerOf(Layout tiling) {
+        return new FrameScheduler(tiling, steady, node -> node == spec.self());
     }
 }

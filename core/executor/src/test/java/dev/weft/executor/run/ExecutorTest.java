@@ -37,6 +37,7 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -492,9 +493,20 @@ final class ExecutorTest {
                 .filter(other -> other.nodeCount() == first.nodeCount())
                 .findFirst()
                 .orElse(first);
-        Retiling[] retilings = {
-            new Retiling(3, TileRebalancer.evenOut(first, costs)), new Retiling(random.nextInt(4, 9), unrelated)
-        };
+        List<Retiling> changes = new ArrayList<>(List.of(
+                new Retiling(3, TileRebalancer.evenOut(first, costs)), new Retiling(random.nextInt(4, 9), unrelated)));
+        // Nodes then join twice, whether or not a frame would begin there by itself.
+        Random joins = new Random(first.homes().size()
+                + 31L * first.nodeCount()
+                + changes.getLast().from());
+        for (int more = 1; more <= 2; more++) {
+            Layout before = changes.getLast().layout();
+            Layout after = anyLayout(program, joins, before.nodeCount() + more, first.block());
+            if (after.nodeCount() > before.nodeCount()) {
+                changes.add(Rehearsal.joining(changes.getLast().from() + more, before, after));
+            }
+        }
+        Retiling[] retilings = changes.toArray(Retiling[]::new);
         long fromVersion = random.nextInt(-1, 2);
         assertThat(rehearsal.run(first, fromVersion, pick(random, 1, 3), retilings))
                 .as("%s, then %s", first, List.of(retilings))

@@ -42,6 +42,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Runs a program on executors that talk over real sockets, and in the reference interpreter, on the same batches. */
 final class Rehearsal {
@@ -125,29 +126,46 @@ final class Rehearsal {
             Retiling... retilings)
             throws IOException {
         long last = versions.size() - 1;
+        int nodes = retilings.length == 0
+                ? layout.nodeCount()
+                : List.of(retilings).getLast().layout().nodeCount();
         List<NodeExecutor> executors = new ArrayList<>();
         List<RunSpec.Peer> peers = new ArrayList<>();
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        for (int node = 0; node < layout.nodeCount(); node++) {
+        for (int node = 0; node < nodes; node++) {
             executors.add(new NodeExecutor(
                     new InetSocketAddress(loopback, 0), new Handshake(Secret.NONE, "n" + node), scratch));
             peers.add(new RunSpec.Peer(
                     "n" + node, loopback.getHostAddress(), executors.getLast().port()));
         }
-        Recorder recorder = new Recorder(layout, fromVersion, last);
+        Recorder recorder = new Recorder(layout, nodes, fromVersion, last);
         keyed.beginRun();
         String id = UUID.randomUUID().toString();
         try {
             List<Run> runs = new ArrayList<>();
-            for (int node = 0; node < layout.nodeCount(); node++) {
+            for (int node = 0; node < nodes; node++) {
                 long budget = budgets.applyAsLong(node);
+                int self = node;
+                List<Retiling> own = Stream.of(retilings)
+                        .filter(retiling -> self < retiling.layout().nodeCount())
+                        .toList();
+                boolean joins = node >= layout.nodeCount();
                 RunSpec spec = new RunSpec(
-                        id, program, layout, node, peers, fromVersion, threads, budget, accounts.apply(budget), true);
+                        id,
+                        program,
+                        joins ? own.getFirst().joining().orElseThrow().before() : layout,
+                        node,
+                        peers.subList(0, (joins ? own.getFirst().layout() : layout).nodeCount()),
+                        joins ? own.getFirst().from() - 1 : fromVersion,
+                        threads,
+                        budget,
+                        accounts.apply(budget),
+                        true);
                 runs.add(executors.get(node).start(spec, recorder));
-                List.of(retilings).forEach(runs.getLast()::retile);
-                runs.getLast()
-                        .allow(last, LongStream.rangeClosed(0, last).boxed().toList());
+                own.forEach(retiling -> runs.getLast().retile(addressed(retiling, peers)));
             }
+            runs.forEach(run ->
+                    run.allow(last, LongStream.rangeClosed(0, last).boxed().toList()));
             recorder.done.join();
             profiles = runs.stream().map(Run::profile).toList();
             return recorder.outcome;
@@ -156,6 +174,23 @@ final class Rehearsal {
                 executor.close();
             }
         }
+    }
+
+    /** A retiling to more nodes, whose addresses a run fills in. */
+    static Retiling joining(long from, Layout before, Layout after) {
+        return new Retiling(from, after, Optional.of(new Retiling.Joining(before, List.of())));
+    }
+
+    private static Retiling addressed(Retiling retiling, List<RunSpec.Peer> peers) {
+        return new Retiling(
+                retiling.from(),
+                retiling.layout(),
+                retiling.joining()
+                        .map(Retiling.Joining::before)
+                        .map(before -> new Retiling.Joining(
+                                before,
+                                peers.subList(
+                                        before.nodeCount(), retiling.layout().nodeCount()))));
     }
 
     private static Matrix batch(Step step, long iteration, BatchPart part) {
@@ -196,8 +231,8 @@ final class Rehearsal {
         private final long fromVersion;
         private final long last;
 
-        Recorder(Layout layout, long fromVersion, long last) {
-            this.running = new AtomicInteger(layout.nodeCount());
+        Recorder(Layout layout, int nodes, long fromVersion, long last) {
+            this.running = new AtomicInteger(nodes);
             this.block = layout.block();
             this.fromVersion = fromVersion;
             this.last = last;

@@ -84,6 +84,11 @@ public record Layout(
                 slack);
     }
 
+    public Layout withMachines(List<Integer> others) {
+        return new Layout(
+                strategy, others, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, thrift, wire, slack);
+    }
+
     public Layout withMicroBatch(int rows) {
         return new Layout(
                 strategy, machines, replicas, homes, block, grain, rows, groupRowsMax, pieceWidth, thrift, wire, slack);

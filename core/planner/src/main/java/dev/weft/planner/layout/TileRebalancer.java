@@ -10,8 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Evens out a running layout by shifting the borders between its tiles. Every tile keeps its node and its neighbours, so
@@ -59,12 +61,49 @@ public final class TileRebalancer {
     public static Layout evenOut(Layout layout, List<Cost> costs) {
         List<Grid> grids = layout.homes().stream().map(Grid::of).toList();
         double[] scales = scales(grids, costs);
-        return layout.withHomes(grids.stream()
+        return recut(layout, grid -> grid.scaled(scales));
+    }
+
+    /** Hands a node's tiles to the others of their grids, and closes the gap in the places. The layout must have no replicas. */
+    public static Layout without(Layout layout, int node) {
+        List<Integer> machines = new ArrayList<>(layout.machines());
+        machines.remove(node);
+        return recut(layout.withMachines(machines), grid -> {
+            List<List<Share>> strips = grid.strips.stream()
+                    .map(strip -> strip.stream()
+                            .filter(share -> share.node() != node)
+                            .map(share ->
+                                    new Share(share.node() > node ? share.node() - 1 : share.node(), share.weight()))
+                            .toList())
+                    .filter(strip -> !strip.isEmpty())
+                    .toList();
+            return strips.isEmpty() ? List.of(List.of(new Share(Math.max(0, node - 1), 1))) : strips;
+        });
+    }
+
+    /** Gives a machine a new last place, and a tile beside each of a node's. The layout must have no replicas. */
+    public static Layout withTwin(Layout layout, int node, int machine) {
+        List<Integer> machines = new ArrayList<>(layout.machines());
+        machines.add(machine);
+        return recut(
+                layout.withMachines(machines),
+                grid -> grid.strips.stream()
+                        .map(strip -> strip.stream()
+                                .flatMap(share -> share.node() == node
+                                        ? Stream.of(share, new Share(layout.nodeCount(), share.weight()))
+                                        : Stream.of(share))
+                                .toList())
+                        .toList());
+    }
+
+    private static Layout recut(Layout layout, Function<Grid, List<List<Share>>> strips) {
+        return layout.withHomes(layout.homes().stream()
+                .map(Grid::of)
                 .map(grid -> new Layout.Home(
                         grid.home.slot(),
                         Tiler.cut(
                                 grid.whole,
-                                grid.scaled(scales),
+                                strips.apply(grid),
                                 (length, weights) ->
                                         deal(length, weights, layout.grain().tile()))))
                 .toList());

@@ -3,8 +3,10 @@ package dev.weft.training.job.agent;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.rpc.Peer;
 import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.FrozenVersion;
+import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.ScratchException;
@@ -24,11 +26,13 @@ import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.NodeFailure;
 import dev.weft.training.job.protocol.NodeFailure.Kind;
 import dev.weft.training.job.protocol.NodeTrace;
+import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.model.PlanningWatchdog;
 import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.VersionManifest;
 import io.airlift.log.Logger;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -36,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** This node's part in one attempt. It connects the executor to the batches, the store and the driver. */
 final class Agent implements RunCallbacks, AutoCloseable {
@@ -52,6 +57,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
     private BlockExecutor.Running run;
     private Thread reporting;
     private long lastKept = -1;
+    private volatile Seating seating;
     private volatile long permitted;
     private volatile boolean closed;
 
@@ -59,6 +65,9 @@ final class Agent implements RunCallbacks, AutoCloseable {
         this.store = store;
         this.assignment = assignment;
         this.batches = batches;
+        this.seating = new Seating(
+                assignment.layout(),
+                assignment.nodes().subList(0, assignment.layout().nodeCount()));
         this.reporter = new ProgressReporter(cluster, assignment);
         int block = assignment.layout().block();
         this.saver = new VersionSaver(store, cluster.clock(), new BlockShape(block, block), reporter);
@@ -90,10 +99,26 @@ final class Agent implements RunCallbacks, AutoCloseable {
                 lastKept = version;
             }
         });
-        leasedGrant.changes().forEach(change -> run.retile(change.unpack()));
+        leasedGrant.changes().forEach(this::retile);
         leasedGrant.grant().spools().forEach(batches::add);
         permitted = leasedGrant.grant().upTo();
         run.allow(leasedGrant.grant().upTo(), leasedGrant.grant().keep());
+    }
+
+    private void retile(LeasedGrant.Change change) {
+        Retiling retiling = change.unpack();
+        List<Peer.Named> nodes = Stream.concat(seating.nodes().stream(), change.newcomers().stream())
+                .distinct()
+                .toList();
+        // A call that is repeated may bring a layout from before some nodes joined.
+        if (nodes.size() == retiling.layout().nodeCount()) {
+            seating = new Seating(retiling.layout(), nodes);
+        }
+        run.retile(retiling);
+    }
+
+    Seating seating() {
+        return seating;
     }
 
     synchronized NodeTrace timeline() {
@@ -165,7 +190,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
     @Override
     public void failed(int peer, Throwable cause) {
         if (peer >= 0) {
-            var other = assignment.seats().get(peer).node();
+            var other = seating.nodes().get(peer);
             String message = "its link to the node at %s broke (%s)".formatted(other.address(), messageOf(cause));
             reporter.failed(new NodeFailure(Kind.CLUSTER, message, Optional.of(other.id())));
         } else if (cause instanceof ScratchException) {

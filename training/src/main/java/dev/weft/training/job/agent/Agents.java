@@ -1,5 +1,6 @@
 package dev.weft.training.job.agent;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -10,15 +11,21 @@ import dev.weft.executor.NodeMemory;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.run.NodeExecutor;
 import dev.weft.language.Program;
+import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.Capacity;
 import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.JobCalls.JobOfModel;
 import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.protocol.Seating;
+import dev.weft.training.model.PlanningWatchdog;
 import dev.weft.training.scoring.Scorer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,10 +36,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Keeps at most one agent for each job: that of the latest attempt that this node has heard of. */
 public final class Agents implements AutoCloseable {
     private static final int JOBS_REMEMBERED = 1_000;
+    private static final int SEATINGS_REMEMBERED = 16;
 
     private final ClusterNode cluster;
     private final Store store;
@@ -42,6 +51,7 @@ public final class Agents implements AutoCloseable {
     private final BlockExecutor executor;
     private final CoreSpeedProbe coreSpeedProbe;
     private final BackgroundStarts starts = new BackgroundStarts();
+    private final BackgroundStarts preparations = new BackgroundStarts();
     private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
     private final Map<Long, NodeMemory.Account> accountByJob = new ConcurrentHashMap<>();
 
@@ -52,6 +62,11 @@ public final class Agents implements AutoCloseable {
     private final Map<Long, Long> closedAttemptByJob = CacheBuilder.newBuilder()
             .maximumSize(JOBS_REMEMBERED)
             .<Long, Long>build()
+            .asMap();
+
+    private final Map<JobOfModel, Supplier<Seating>> seatings = CacheBuilder.newBuilder()
+            .maximumSize(SEATINGS_REMEMBERED)
+            .<JobOfModel, Supplier<Seating>>build()
             .asMap();
 
     private volatile NodeTrace lastTimeline = NodeTrace.NONE;
@@ -70,6 +85,15 @@ public final class Agents implements AutoCloseable {
             return starts.ask(
                     assignment.run(), () -> start(assignment, assignment.model().program()));
         });
+        cluster.rpc().handle(JobCalls.PREPARE, packed -> {
+            AttemptAssignment assignment = packed.unpack();
+            return preparations.ask(assignment.run(), () -> rehearse(assignment));
+        });
+        cluster.rpc()
+                .handle(
+                        JobCalls.SEATING,
+                        job -> new JobCalls.SeatingAnswer(
+                                Optional.ofNullable(seatings.get(job)).map(Supplier::get)));
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
         cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops());
@@ -109,6 +133,16 @@ public final class Agents implements AutoCloseable {
                 ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::claimedBytes)));
     }
 
+    /** Binds the program, and plans an iteration so that the planner's code is loaded. */
+    private static boolean rehearse(AttemptAssignment assignment) {
+        Program program = assignment.model().program();
+        PlanningWatchdog.inRun(() -> {
+            Frame iteration = Planner.steadyIteration(program);
+            return new FrameScheduler(assignment.layout(), iteration, node -> node == 0).next(iteration);
+        });
+        return true;
+    }
+
     private synchronized boolean start(AttemptAssignment assignment, Program program) {
         RunId run = assignment.run();
         close(new RunId(run.job(), run.attempt() - 1));
@@ -118,9 +152,8 @@ public final class Agents implements AutoCloseable {
         if (agentOf(run).isPresent()) {
             return true;
         }
-        List<RunSpec.Peer> peers = assignment.nodes().stream()
-                .map(node -> new RunSpec.Peer(
-                        node.id(), node.address().host(), node.address().blockPort()))
+        List<RunSpec.Peer> peers = assignment.seats().stream()
+                .map(AttemptAssignment.AssignedNode::asPeer)
                 .toList();
         int self = peers.stream()
                 .map(RunSpec.Peer::nodeId)
@@ -154,6 +187,7 @@ public final class Agents implements AutoCloseable {
             throw e;
         }
         byJob.put(run.job(), agent);
+        seatings.put(new JobOfModel(run.job(), assignment.model()), agent::seating);
         accountByJob.put(run.job(), account);
         return true;
     }
@@ -180,6 +214,7 @@ public final class Agents implements AutoCloseable {
         Agent agent = byJob.get(run.job());
         if (agent != null && agent.assignment().run().attempt() <= run.attempt()) {
             lastTimeline = agent.timeline();
+            seatings.put(new JobOfModel(run.job(), agent.assignment().model()), Suppliers.ofInstance(agent.seating()));
             byJob.remove(run.job());
             accountByJob.remove(run.job()).close();
             agent.close();

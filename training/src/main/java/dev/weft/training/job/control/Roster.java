@@ -79,7 +79,11 @@ final class Roster {
      * given back its memory.
      */
     Optional<DriverCommand> reconsider(Attempt attempt, long now) {
-        seated = new HashSet<>(attempt.workers());
+        if (attempt.workers().size() > seated.size()) {
+            // A plan that was made while those nodes joined has been dropped.
+            seated = new HashSet<>(attempt.workers());
+            considered = seated;
+        }
         List<NodeProcessId> offered = trusted();
         Set<NodeProcessId> trusted = new HashSet<>(offered);
         boolean due = now - consideredAt >= Math.clamp(consideredAt - openedAt, FIRST_LOOK_MILLIS, LOOK_GAP_MILLIS_MAX);

@@ -4,7 +4,6 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
-import dev.weft.planner.Plan;
 import dev.weft.store.Store;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
@@ -44,7 +43,7 @@ final class AttemptOpener {
 
     /** Says whether an attempt's nodes should have other shares from some iteration on. */
     interface ShareReview {
-        Optional<Plan> newShares(RunId run, AttemptLayout attemptLayout, long from);
+        Optional<NodeAssignment> newShares(RunId run, AttemptLayout attemptLayout, long from);
     }
 
     private final ClusterNode cluster;
@@ -97,7 +96,7 @@ final class AttemptOpener {
                 new AttemptAssignment(run, self, model, nodes.plan().layout(), nodes.seats(), resumePoint.from());
         var leases = new VersionLeases(store, cluster.clock(), "TRAIN MODEL " + model.name());
         var grantSender = new GrantSender(
-                cluster, assignment, leases, events, from -> review.newShares(run, attemptLayout, from));
+                cluster, assignment, attemptLayout, leases, events, from -> review.newShares(run, attemptLayout, from));
         return new RunningAttempt(assignment, nodes, resumePoint, attemptLayout, leases, grantSender, committer);
     }
 

@@ -1,8 +1,8 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.planner.Plan;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
@@ -15,11 +15,13 @@ import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.LayoutController;
+import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
@@ -276,29 +278,39 @@ final class Driver implements AutoCloseable {
     }
 
     private void reconsider(RunningAttempt current, DriverCommand.Reconsider reconsider) {
-        layoutController
-                .reconsider(current.attemptLayout(), reconsider.trusted(), secondsLeft(), now())
-                .ifPresent(reassign -> reassign(current.run(), reassign));
+        try {
+            layoutController
+                    .reconsider(current.attemptLayout(), reconsider.trusted(), secondsLeft(), now())
+                    .ifPresent(advice -> {
+                        if (advice instanceof LayoutController.Enlarge(var enlarged)) {
+                            current.grantSender().prepareNewcomers(enlarged);
+                            current.attemptLayout().admit(enlarged);
+                        }
+                        reassignIfAdvised(current.run(), advice);
+                    });
+        } catch (ClusterException | ModelException e) {
+            LOG.info("Job %d keeps its nodes for now: %s", job.id(), e.getMessage());
+        }
     }
 
-    private Optional<Plan> newShares(RunId run, AttemptLayout attemptLayout, long from) {
+    private Optional<NodeAssignment> newShares(RunId run, AttemptLayout attemptLayout, long from) {
         long started = now();
-        return layoutController.review(attemptLayout, secondsLeft(), started).flatMap(advice -> switch (advice) {
-            case LayoutController.Shift(var plan, var reason) -> {
+        return layoutController.review(attemptLayout, secondsLeft(), started).flatMap(advice -> {
+            if (advice instanceof LayoutController.Shift(var next, var reason)) {
                 LOG.info(
-                        "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
-                        job.id(), from, reason, now() - started);
-                yield Optional.of(plan);
+                        "Job %d shifts its shares from iteration %d: %s; nodes: %d; planned in %d ms",
+                        job.id(), from, reason, next.workers().size(), now() - started);
+                return Optional.of(next);
             }
-            case LayoutController.Reassign reassign -> {
-                reassign(run, reassign);
-                yield Optional.empty();
-            }
+            reassignIfAdvised(run, advice);
+            return Optional.empty();
         });
     }
 
-    private void reassign(RunId run, LayoutController.Reassign reassign) {
-        handle(new DriverEvent.LayoutOutdated(run.attempt(), reassign.reason()));
+    private void reassignIfAdvised(RunId run, LayoutController.Advice advice) {
+        if (advice instanceof LayoutController.Reassign(var reason)) {
+            handle(new DriverEvent.LayoutOutdated(run.attempt(), reason));
+        }
     }
 
     private double secondsLeft() {

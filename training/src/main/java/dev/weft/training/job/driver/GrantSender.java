@@ -9,10 +9,13 @@ import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
-import dev.weft.planner.Plan;
+import dev.weft.planner.layout.Layout;
 import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverEvent;
+import dev.weft.training.job.layout.AttemptLayout;
+import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
 import dev.weft.training.job.protocol.Grant;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.JobCalls.StartAnswer;
@@ -24,8 +27,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,69 +49,98 @@ final class GrantSender implements AutoCloseable {
         void run() throws InterruptedException;
     }
 
-    /** What is on its way to one node. Only the latest grant matters, but every change of shares must arrive. */
-    private record Route(LatestValue<LeasedGrant> grants, Queue<Change> changes) {}
+    /**
+     * What is on its way to one node. Only the latest grant matters, but every change of shares must arrive.
+     *
+     * @param acknowledged the latest grant that the node has taken
+     */
+    private record Route(
+            Peer node, LatestValue<LeasedGrant> grants, Queue<Change> changes, LatestValue<LeasedGrant> acknowledged) {}
 
     private final ClusterNode cluster;
     private final AttemptAssignment assignment;
     private final AttemptAssignment.Packed packed;
+    private final AttemptLayout attemptLayout;
     private final VersionLeases leases;
     private final Consumer<DriverEvent> events;
-    private final LongFunction<Optional<Plan>> newShares;
+    private final LongFunction<Optional<NodeAssignment>> newShares;
     private final LatestValue<Grant> grants = new LatestValue<>();
     private final List<Thread> threads = new ArrayList<>();
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
 
     /** However many nodes refuse an attempt, that is one failure. */
     private final AtomicBoolean refused = new AtomicBoolean();
+
+    private boolean closed;
 
     /** @param newShares asked about the first iteration of each grant, before any node hears of it */
     GrantSender(
             ClusterNode cluster,
             AttemptAssignment assignment,
+            AttemptLayout attemptLayout,
             VersionLeases leases,
             Consumer<DriverEvent> events,
-            LongFunction<Optional<Plan>> newShares) {
+            LongFunction<Optional<NodeAssignment>> newShares) {
         this.newShares = newShares;
         this.cluster = cluster;
         this.assignment = assignment;
         this.packed = assignment.pack();
+        this.attemptLayout = attemptLayout;
         this.leases = leases;
         this.events = events;
     }
 
     /** Sends a grant to every node, without blocking. The first grant starts the nodes. */
-    void sendGrant(Grant grant) {
+    synchronized void sendGrant(Grant grant) {
         grants.put(grant);
         if (threads.isEmpty()) {
-            List<Route> routes = new ArrayList<>();
-            for (Peer node : assignment.nodes()) {
-                Route route = new Route(new LatestValue<>(), new ConcurrentLinkedQueue<>());
-                routes.add(route);
-                threads.add(Thread.ofVirtual()
-                        .name("assign-" + assignment.run())
-                        .start(untilClosed(() -> deliver(node, route))));
-            }
+            assignment.nodes().forEach(node -> openRoute(node, packed));
             // On a virtual thread, planning would keep a small gateway's only carrier thread from the heartbeats.
             threads.add(Thread.ofPlatform()
                     .daemon()
                     .name("grants-" + assignment.run())
-                    .start(untilClosed(() -> issueGrants(routes))));
+                    .start(untilClosed(this::issueGrants)));
         }
     }
 
-    private void issueGrants(List<Route> routes) throws InterruptedException {
+    /** Returns once the nodes that an assignment adds are ready to start at once. */
+    void prepareNewcomers(NodeAssignment enlarged) {
+        AttemptAssignment.Packed request =
+                assignmentOf(enlarged, enlarged.plan().layout(), OptionalLong.empty());
+        for (AssignedNode seat : newcomersOf(enlarged)) {
+            StartAnswer answer;
+            do {
+                answer = cluster.rpc().call(seat.node(), JobCalls.PREPARE, request, CALL_TIMEOUT);
+            } while (answer == StartAnswer.STARTING);
+        }
+    }
+
+    private synchronized void openRoute(Peer node, AttemptAssignment.Packed start) {
+        if (!closed) {
+            Route route = new Route(node, new LatestValue<>(), new ConcurrentLinkedQueue<>(), new LatestValue<>());
+            routes.add(route);
+            threads.add(Thread.ofVirtual()
+                    .name("assign-" + assignment.run())
+                    .start(untilClosed(() -> deliver(route, start))));
+        }
+    }
+
+    private void issueGrants() throws InterruptedException {
         try {
             long fixed = RunSpec.lastFixedIteration(assignment.fromVersion());
             while (true) {
                 Grant grant = grants.take();
+                int nodesBefore = routes.size();
                 if (grant.upTo() > fixed) {
-                    long from = fixed + 1;
-                    newShares.apply(from).ifPresent(plan -> announce(from, plan, routes));
-                    fixed = grant.upTo();
+                    fixed = reviewShares(fixed, grant.upTo());
                 }
                 LeasedGrant leasedGrant =
                         new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of());
                 routes.forEach(route -> route.grants.put(leasedGrant));
+                if (routes.size() > nodesBefore) {
+                    // A node would refuse the links of a newcomer that it has not heard of.
+                    awaitAcknowledgements(leasedGrant);
+                }
             }
         } catch (RuntimeException | StackOverflowError e) {
             Diagnosis diagnosis = Diagnosis.of(e);
@@ -121,21 +155,73 @@ final class GrantSender implements AutoCloseable {
         }
     }
 
-    private static void announce(long from, Plan plan, List<Route> routes) {
-        byte[] retiling = Json.pack(new Retiling(from, plan.layout()));
-        for (int place = 0; place < routes.size(); place++) {
-            routes.get(place)
-                    .changes
-                    .add(new Change(retiling, plan.estimate().nodes().get(place).memoryBytes()));
+    private void awaitAcknowledgements(LeasedGrant latest) throws InterruptedException {
+        for (Route route : routes) {
+            LeasedGrant taken;
+            do {
+                taken = route.acknowledged.take();
+            } while (!taken.equals(latest));
         }
     }
 
-    private void deliver(Peer node, Route route) throws InterruptedException {
+    /** Announces any new shares for the iterations that are being granted, and returns the last whose shares are then fixed. */
+    private long reviewShares(long fixed, long upTo) {
+        Layout before = attemptLayout.assignment().plan().layout();
+        Optional<NodeAssignment> next = newShares.apply(fixed + 1);
+        if (next.isEmpty()) {
+            return upTo;
+        }
+        Layout after = next.get().plan().layout();
+        List<AssignedNode> newcomers = newcomersOf(next.get());
+        if (newcomers.isEmpty()) {
+            announce(new Retiling(fixed + 1, after), next.get(), newcomers);
+            return upTo;
+        }
+        long from = Math.max(Retiling.earliestJoining(fixed), upTo + 1);
+        attemptLayout.joinedAt(from);
+        events.accept(new DriverEvent.NodesJoined(
+                assignment.run().attempt(), next.get().workers().subList(before.nodeCount(), after.nodeCount()), from));
+        AttemptAssignment.Packed start = assignmentOf(next.get(), before, OptionalLong.of(from));
+        newcomers.forEach(seat -> openRoute(seat.node(), start));
+        var joining = new Retiling.Joining(
+                before, newcomers.stream().map(AssignedNode::asPeer).toList());
+        announce(new Retiling(from, after, Optional.of(joining)), next.get(), newcomers);
+        return from;
+    }
+
+    private List<AssignedNode> newcomersOf(NodeAssignment next) {
+        return next.seats().stream().skip(routes.size()).toList();
+    }
+
+    private AttemptAssignment.Packed assignmentOf(NodeAssignment nodes, Layout layout, OptionalLong joinsAt) {
+        return new AttemptAssignment(
+                        assignment.run(),
+                        assignment.driver(),
+                        assignment.model(),
+                        layout,
+                        nodes.seats(),
+                        Optional.empty(),
+                        joinsAt)
+                .pack();
+    }
+
+    private void announce(Retiling retiling, NodeAssignment next, List<AssignedNode> newcomers) {
+        byte[] bytes = Json.pack(retiling);
+        List<Peer.Named> named = newcomers.stream().map(AssignedNode::node).toList();
+        for (int place = 0; place < routes.size(); place++) {
+            routes.get(place)
+                    .changes
+                    .add(new Change(bytes, next.seats().get(place).memoryBytes(), named));
+        }
+    }
+
+    private void deliver(Route route, AttemptAssignment.Packed start) throws InterruptedException {
+        Peer node = route.node;
         long attempt = assignment.run().attempt();
         Function<String, DriverEvent> droppedOut = reason -> new DriverEvent.NodeDroppedOut(attempt, node.id(), reason);
         try {
             StartAnswer answer;
-            while ((answer = callUntilAnswered(node, JobCalls.START, packed)) == StartAnswer.STARTING) {
+            while ((answer = callUntilAnswered(node, JobCalls.START, start)) == StartAnswer.STARTING) {
                 events.accept(new DriverEvent.NodeStarting(attempt, node.id()));
             }
             boolean accepted = answer == StartAnswer.STARTED;
@@ -148,6 +234,7 @@ final class GrantSender implements AutoCloseable {
                         node,
                         JobCalls.GRANT,
                         new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
+                route.acknowledged.put(leasedGrant);
             }
             events.accept(droppedOut.apply("has lost its share of the job"));
         } catch (RemoteFailure e) {
@@ -183,12 +270,13 @@ final class GrantSender implements AutoCloseable {
 
     /** Tells the nodes that the attempt is over, without blocking. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         threads.forEach(Thread::interrupt);
-        for (Peer node : assignment.nodes()) {
+        for (Route route : routes) {
             Thread.startVirtualThread(() -> {
                 try {
-                    cluster.rpc().call(node, JobCalls.CLOSE, assignment.run(), CALL_TIMEOUT);
+                    cluster.rpc().call(route.node, JobCalls.CLOSE, assignment.run(), CALL_TIMEOUT);
                 } catch (RpcException _) {
                     // The node learns of it from the answer to its next report, or from the lack of one.
                 }

@@ -20,6 +20,7 @@ public final class AttemptLayout {
     private final IterationLog iterationLog;
     private List<NodeProcessId> considered;
     private Optional<NodeAssignment> successor = Optional.empty();
+    private Optional<NodeAssignment> admitted = Optional.empty();
 
     AttemptLayout(
             Model model,
@@ -37,6 +38,26 @@ public final class AttemptLayout {
 
     public NodeAssignment assignment() {
         return observations.assignment();
+    }
+
+    /** Has the next review take in more nodes. */
+    public synchronized void admit(NodeAssignment enlarged) {
+        admitted = Optional.of(enlarged);
+    }
+
+    /** Notes the first iteration of the nodes that the last review took in. */
+    public void joinedAt(long iteration) {
+        iterationLog.growTo(assignment().workers().size(), iteration - 1);
+    }
+
+    /** What was admitted, unless other nodes have joined since it was planned. */
+    synchronized Optional<NodeAssignment> takeAdmitted() {
+        List<NodeProcessId> present = assignment().workers();
+        Optional<NodeAssignment> taken = admitted.filter(next -> !isEnding()
+                && next.workers().size() > present.size()
+                && next.workers().subList(0, present.size()).equals(present));
+        admitted = Optional.empty();
+        return taken;
     }
 
     public void hear(ProgressReport report) {

@@ -14,11 +14,13 @@ import dev.weft.planner.Planner;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.KeyedMemory;
+import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
 import dev.weft.training.job.protocol.Capacity;
+import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
@@ -33,6 +35,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -141,6 +145,7 @@ public final class ClusterPlanner {
     /**
      * Lays the job out over the nodes that are up.
      *
+     * @param before the layout to keep as far as it can be
      * @throws ClusterException if those, and the memory that other jobs leave, will not do
      */
     NodeAssignment assign(
@@ -148,7 +153,8 @@ public final class ClusterPlanner {
             Model model,
             List<NodeProcessId> trusted,
             List<NodeProcessId> suspects,
-            Map<String, Double> speeds) {
+            Map<String, Double> speeds,
+            Optional<Seating> before) {
         List<Candidate> up = candidates();
         if (machineCount(up.stream().map(Candidate::member)) < Jobs.MACHINES_PER_BLOCK_MIN) {
             throw new ClusterException("Waiting for a second machine: every version is stored on two");
@@ -156,9 +162,10 @@ public final class ClusterPlanner {
         List<NodeProcessId> all =
                 Stream.concat(trusted.stream(), suspects.stream()).toList();
         List<NodeProcessId> able = withoutLaggards(job, model, trusted, speeds);
-        return assign(job, model, able, speeds)
-                .or(() -> able.size() == trusted.size() ? Optional.empty() : assign(job, model, trusted, speeds))
-                .or(() -> suspects.isEmpty() ? Optional.empty() : assign(job, model, all, speeds))
+        return layOut(job, model, able, speeds, before)
+                .or(() ->
+                        able.size() == trusted.size() ? Optional.empty() : layOut(job, model, trusted, speeds, before))
+                .or(() -> suspects.isEmpty() ? Optional.empty() : layOut(job, model, all, speeds, before))
                 .orElseThrow(() -> new ClusterException(
                         "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
                                 .formatted(up.size())));
@@ -176,7 +183,7 @@ public final class ClusterPlanner {
         if (asked > 0 && present.workers().size() >= asked) {
             return Optional.empty();
         }
-        return assignWithoutLaggards(job, model, trusted, speeds)
+        return assignWithoutLaggards(job, model, trusted, speeds, Optional.empty())
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -189,9 +196,9 @@ public final class ClusterPlanner {
      * gateway has no room to plan just now.
      */
     Optional<NodeAssignment> assignWithoutLaggards(
-            Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds) {
+            Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds, Optional<Seating> before) {
         try {
-            return assign(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
+            return layOut(job, model, withoutLaggards(job, model, trusted, speeds), speeds, before);
         } catch (ClusterException | ModelException _) {
             return Optional.empty();
         }
@@ -236,26 +243,85 @@ public final class ClusterPlanner {
         return able.size() < geometryOf(model, job.terms().nodes()).nodes() ? workers : able;
     }
 
-    private Optional<NodeAssignment> assign(
-            Job job, Model model, List<NodeProcessId> offered, Map<String, Double> speeds) {
-        List<Candidate> candidates = candidates().stream()
-                .filter(candidate -> offered.contains(candidate.worker))
-                .toList();
+    /**
+     * Lays out as many nodes as a {@link #larger} assignment has, with the present ones in their places. The rows of keyed tables
+     * cannot change hands within an attempt.
+     */
+    Optional<NodeAssignment> enlarged(
+            Job job, Model model, NodeAssignment present, NodeAssignment larger, Map<String, Double> speeds) {
+        List<Candidate> candidates =
+                candidatesAmong(Stream.concat(present.workers().stream(), larger.workers().stream())
+                        .toList());
+        Plan from =
+                new Plan(layoutOn(candidates, present.seating()), present.plan().estimate());
+        Plan fresh =
+                new Plan(layoutOn(candidates, larger.seating()), larger.plan().estimate());
+        if (!model.program().keyedTables().isEmpty()
+                || !isSteady(model)
+                || Stream.of(from, fresh)
+                        .anyMatch(plan -> plan.layout().machines().contains(Reseating.VACANT))) {
+            return Optional.empty();
+        }
+        Reseating reseating = reseatingOf(job, model, candidates, speeds);
+        return PlanningWatchdog.patiently(PlanningWatchdog.JOB_TIME_MAX, () -> reseating.enlarged(from, fresh))
+                .filter(present::canMoveTo)
+                .map(plan -> seat(plan, candidates, reseating));
+    }
+
+    private Optional<NodeAssignment> layOut(
+            Job job, Model model, List<NodeProcessId> offered, Map<String, Double> speeds, Optional<Seating> before) {
+        List<Candidate> candidates = candidatesAmong(offered);
         if (candidates.isEmpty()) {
             return Optional.empty();
         }
-        List<Machine> machines =
-                besideChecks(model, machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id())));
-        LinkCosts costs = costs();
-        Plan plan;
-        try {
-            plan = PlanningWatchdog.patiently(
-                    PlanningWatchdog.JOB_TIME_MAX,
-                    () -> planWithRoomForKeys(
-                            model, geometryOf(model, job.terms().nodes()), machines, costs));
-        } catch (ModelTooLargeException _) {
-            return Optional.empty();
-        }
+        Reseating reseating = reseatingOf(job, model, candidates, speeds);
+        Supplier<Optional<Plan>> fresh = () -> {
+            try {
+                return Optional.of(
+                        planWithRoomForKeys(model, reseating.geometry(), reseating.machines(), reseating.costs()));
+            } catch (ModelTooLargeException _) {
+                return Optional.empty();
+            }
+        };
+        return PlanningWatchdog.patiently(
+                        PlanningWatchdog.JOB_TIME_MAX,
+                        () -> before.filter(_ -> isSteady(model))
+                                .map(seating -> reseating.afterLoss(layoutOn(candidates, seating), fresh))
+                                .orElseGet(fresh))
+                .map(plan -> seat(plan, candidates, reseating));
+    }
+
+    /** Whether the early iterations are committed. They may need far more memory, which only a fresh plan looks at. */
+    private boolean isSteady(Model model) {
+        return nextIteration(model) >= model.program().steadyFrom();
+    }
+
+    private List<Candidate> candidatesAmong(List<NodeProcessId> workers) {
+        Set<NodeProcessId> offered = Set.copyOf(workers);
+        return candidates().stream()
+                .filter(candidate -> offered.contains(candidate.worker))
+                .toList();
+    }
+
+    private Reseating reseatingOf(Job job, Model model, List<Candidate> candidates, Map<String, Double> speeds) {
+        return new Reseating(
+                model.program(),
+                geometryOf(model, job.terms().nodes()),
+                besideChecks(model, machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id()))),
+                costs());
+    }
+
+    /** A node that has restarted still has its disk, and so gets its place back. */
+    private static Layout layoutOn(List<Candidate> candidates, Seating seating) {
+        Map<String, Integer> machines = new HashMap<>();
+        candidates.forEach(candidate -> machines.put(candidate.member.id(), machines.size()));
+        return seating.layout()
+                .withMachines(seating.nodes().stream()
+                        .map(node -> machines.getOrDefault(node.id(), Reseating.VACANT))
+                        .toList());
+    }
+
+    private static NodeAssignment seat(Plan plan, List<Candidate> candidates, Reseating assumed) {
         List<NodeProcessId> workers = new ArrayList<>();
         List<AssignedNode> seats = new ArrayList<>();
         for (int machine : plan.layout().machines()) {
@@ -264,11 +330,11 @@ public final class ClusterPlanner {
             workers.add(candidates.get(machine).worker);
             seats.add(new AssignedNode(new Peer.Named(member.id(), member.address()), memoryBytes));
         }
-        Step step = model.program().step(model.program().steadyFrom());
+        Step step = assumed.program().step(assumed.program().steadyFrom());
         long stateBytes = step.state().values().stream()
                 .mapToLong(operator -> step.operators().get(operator).shape().bytes())
                 .sum();
-        return Optional.of(new NodeAssignment(plan, machines, costs, workers, seats, stateBytes));
+        return new NodeAssignment(plan, assumed.machines(), assumed.costs(), workers, seats, stateBytes);
     }
 
     /**

@@ -2,6 +2,9 @@ package dev.weft.training.job.layout;
 
 import dev.weft.executor.RunProfile;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 
@@ -10,13 +13,19 @@ public final class IterationLog {
     private static final int ENTRIES_MAX = 40_000;
     private static final int ENTRIES_PER_NODE_MAX = 1_000;
 
-    private final long fromVersion;
-    private final RunProfile[] latest;
+    /** For each place, the last version that was made without it. */
+    private final List<Long> fromVersions = new ArrayList<>();
+
+    private RunProfile[] latest = {};
     private final Deque<IterationTime> times = new ArrayDeque<>();
 
     public IterationLog(int nodes, long fromVersion) {
-        this.fromVersion = fromVersion;
-        this.latest = new RunProfile[nodes];
+        growTo(nodes, fromVersion);
+    }
+
+    synchronized void growTo(int nodes, long fromVersion) {
+        fromVersions.addAll(Collections.nCopies(nodes - latest.length, fromVersion));
+        latest = Arrays.copyOf(latest, nodes);
     }
 
     /** @param total all that the node had done when it finished some iteration */
@@ -24,7 +33,7 @@ public final class IterationLog {
         RunProfile lately = latest[place] == null ? total : total.since(latest[place]);
         if (lately.iterations() > 0) {
             latest[place] = total;
-            times.add(IterationTime.of(place, fromVersion + total.iterations(), lately));
+            times.add(IterationTime.of(place, fromVersions.get(place) + total.iterations(), lately));
         }
         if (times.size() > Math.min(ENTRIES_MAX, ENTRIES_PER_NODE_MAX * latest.length)) {
             times.removeFirst();

@@ -2,10 +2,10 @@ package dev.weft.training.job.layout;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.planner.Plan;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import io.airlift.log.Logger;
@@ -25,8 +25,11 @@ public final class LayoutController {
 
     public sealed interface Advice {}
 
-    /** The same nodes take other shares, between two iterations. The {@link AttemptLayout} assumes that they do. */
-    public record Shift(Plan plan, String reason) implements Advice {}
+    /** The nodes take other shares between two iterations, and more may join them. The {@link AttemptLayout} assumes that they do. */
+    public record Shift(NodeAssignment assignment, String reason) implements Advice {}
+
+    /** More nodes can join the attempt. Once they are ready, the assignment is to be {@linkplain AttemptLayout#admit admitted}. */
+    public record Enlarge(NodeAssignment assignment) implements Advice {}
 
     /** The job should be laid out afresh, which takes a commit and a new attempt. */
     public record Reassign(String reason) implements Advice {}
@@ -53,10 +56,20 @@ public final class LayoutController {
             Optional<AttemptLayout> previous) {
         NodeAssignment nodeAssignment = previous.filter(attemptLayout -> attemptLayout.model.equals(model))
                 .flatMap(attemptLayout -> attemptLayout.successorAmong(trusted))
-                .orElseGet(() -> clusterPlanner.assign(job, model, trusted, suspects, speedsFor(model)));
+                .orElseGet(() -> clusterPlanner.assign(
+                        job, model, trusted, suspects, speedsFor(model), seatingToKeep(model, trusted, previous)));
         var balancer = new Balancer(
                 model.program(), ClusterPlanner.geometryOf(model, job.terms().nodes()));
         return new AttemptLayout(model, balancer, nodeAssignment, trusted, fromVersion);
+    }
+
+    /** A lost version may be computed again by an older definition, whose layouts are of no use to the job's own. */
+    private Optional<Seating> seatingToKeep(
+            Model model, List<NodeProcessId> trusted, Optional<AttemptLayout> previous) {
+        return previous.isEmpty() && job.attempt() > 0
+                ? SeatingInquiry.ask(cluster, job.id(), model, trusted)
+                : previous.filter(attemptLayout -> attemptLayout.model.equals(model))
+                        .map(attemptLayout -> attemptLayout.assignment().seating());
     }
 
     /**
@@ -70,6 +83,13 @@ public final class LayoutController {
 
     /** Reviews the speeds of the nodes that take part, and advises a change if one is worth it. */
     public Optional<Advice> review(AttemptLayout attemptLayout, double secondsLeft, long now) {
+        Optional<NodeAssignment> enlarged = attemptLayout
+                .takeAdmitted()
+                .filter(next -> Set.copyOf(clusterPlanner.workers()).containsAll(next.workers()));
+        if (enlarged.isPresent()) {
+            attemptLayout.observations.retiled(enlarged.get());
+            return Optional.of(new Shift(enlarged.get(), "more nodes are up"));
+        }
         if (attemptLayout.isEnding() || !attemptLayout.balancer.isDue(now)) {
             return Optional.empty();
         }
@@ -81,18 +101,16 @@ public final class LayoutController {
     }
 
     /** Leaves the nodes that are no longer trusted, if the job can do without them. Otherwise it looks at newcomers and laggards. */
-    public Optional<Reassign> reconsider(
+    public Optional<Advice> reconsider(
             AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
         if (attemptLayout.isEnding()) {
             return Optional.empty();
         }
         if (!Set.copyOf(trusted).containsAll(attemptLayout.assignment().workers())) {
-            return clusterPlanner
-                    .assignWithoutLaggards(job, attemptLayout.model, trusted, speedsFor(attemptLayout.model))
-                    .map(next -> {
-                        attemptLayout.giveWayTo(next, trusted);
-                        return new Reassign("a node is sick, or is to be away");
-                    });
+            return successor(attemptLayout, trusted).map(next -> {
+                attemptLayout.giveWayTo(next, trusted);
+                return new Reassign("a node is sick, or is to be away");
+            });
         }
         speeds.measureAgain(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
         Optional<NodeAssignment> larger = clusterPlanner.larger(
@@ -102,9 +120,24 @@ public final class LayoutController {
                 trusted,
                 speedsFor(attemptLayout.model),
                 secondsLeft);
+        Optional<NodeAssignment> enlarged = larger.flatMap(fresh -> clusterPlanner.enlarged(
+                job, attemptLayout.model, attemptLayout.assignment(), fresh, speedsFor(attemptLayout.model)));
+        if (enlarged.isPresent()) {
+            attemptLayout.keepDespite(trusted);
+            return enlarged.map(Enlarge::new);
+        }
         larger.ifPresentOrElse(
                 next -> attemptLayout.giveWayTo(next, trusted), () -> attemptLayout.keepDespite(trusted));
         return larger.map(_ -> new Reassign("more nodes are up"));
+    }
+
+    private Optional<NodeAssignment> successor(AttemptLayout attemptLayout, List<NodeProcessId> offered) {
+        return clusterPlanner.assignWithoutLaggards(
+                job,
+                attemptLayout.model,
+                offered,
+                speedsFor(attemptLayout.model),
+                Optional.of(attemptLayout.assignment().seating()));
     }
 
     /** Keeps what the links have cost, for the next job. */
@@ -132,8 +165,7 @@ public final class LayoutController {
             return Optional.empty();
         }
         List<NodeProcessId> offered = attemptLayout.considered();
-        return clusterPlanner
-                .assignWithoutLaggards(job, attemptLayout.model, offered, speedsFor(attemptLayout.model))
+        return successor(attemptLayout, offered)
                 .filter(next -> !next.workers().containsAll(present.workers()))
                 .map(next -> {
                     attemptLayout.giveWayTo(next, offered);
@@ -155,7 +187,7 @@ public final class LayoutController {
                 .map(proposal -> {
                     if (proposal.live()) {
                         attemptLayout.observations.retiled(proposal.assignment());
-                        return new Shift(proposal.assignment().plan(), proposal.reason());
+                        return new Shift(proposal.assignment(), proposal.reason());
                     }
                     attemptLayout.giveWayTo(proposal.assignment(), attemptLayout.considered());
                     return new Reassign(proposal.reason());

@@ -3,8 +3,10 @@ package dev.weft.training.job.layout;
 import dev.weft.planner.Plan;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
+import dev.weft.training.job.protocol.Seating;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,6 +30,17 @@ public record NodeAssignment(
     /** Whether a gain is worth a new attempt. The gain is only a guess, and so must be several times the cost. */
     boolean repaysAnAttempt(double secondsGained) {
         return secondsGained > MARGIN * newAttemptSeconds(plan.seconds());
+    }
+
+    Seating seating() {
+        return new Seating(plan.layout(), seats.stream().map(AssignedNode::node).toList());
+    }
+
+    /** Whether a run can change to another plan. How it cuts its frames, and whether it waits for saves, is settled at its start. */
+    boolean canMoveTo(Plan next) {
+        MemoryPolicy before = plan.layout().thrift();
+        MemoryPolicy after = next.layout().thrift();
+        return (before.window() > 0 || after.window() == 0) && (before.waitsForSaves() || !after.waitsForSaves());
     }
 
     Machine machine(int place) {

@@ -4,7 +4,9 @@ import dev.weft.executor.RunProfile;
 import dev.weft.executor.WorkCounters;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.layout.Machine;
+import dev.weft.training.job.control.NodeProcessId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,29 +28,32 @@ public final class SpeedObservations {
     private static final double LASTING_ITERATIONS = 2;
 
     private final Map<String, Integer> places = new HashMap<>();
-    private final RunProfile[] warm;
-    private final RunProfile[] latest;
+    private RunProfile[] warm = {};
+    private RunProfile[] latest = {};
     private final List<SpeedEstimate> estimates = new ArrayList<>();
     private NodeAssignment nodeAssignment;
 
     public SpeedObservations(NodeAssignment nodeAssignment) {
-        this.nodeAssignment = nodeAssignment;
-        nodeAssignment.workers().forEach(worker -> places.put(worker.id(), places.size()));
-        nodeAssignment.workers().forEach(_ -> estimates.add(new SpeedEstimate()));
-        warm = new RunProfile[places.size()];
-        latest = new RunProfile[places.size()];
+        retiled(nodeAssignment);
     }
 
     public synchronized NodeAssignment assignment() {
         return nodeAssignment;
     }
 
-    /** Notes that the same nodes have new shares. */
+    /** Notes that the nodes have new shares, and that any in further places have joined. */
     public synchronized void retiled(NodeAssignment next) {
         nodeAssignment = next;
+        for (NodeProcessId worker :
+                next.workers().subList(places.size(), next.workers().size())) {
+            places.put(worker.id(), places.size());
+            estimates.add(new SpeedEstimate());
+        }
+        warm = Arrays.copyOf(warm, places.size());
+        latest = Arrays.copyOf(latest, places.size());
     }
 
-    int placeOf(String node) {
+    synchronized int placeOf(String node) {
         return places.get(node);
     }
 

@@ -1,7 +1,9 @@
 package dev.weft.training.job.protocol;
 
 import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.training.model.Model;
 import java.time.Duration;
+import java.util.Optional;
 
 public final class JobCalls {
     public enum StartAnswer {
@@ -15,6 +17,20 @@ public final class JobCalls {
     /** The driver starts an agent. */
     public static final Endpoint<AttemptAssignment.Packed, StartAnswer> START =
             new Endpoint<>("job.start", AttemptAssignment.Packed.class, StartAnswer.class);
+
+    /** The driver has a node do what takes long in starting, before others come to wait for it. */
+    public static final Endpoint<AttemptAssignment.Packed, StartAnswer> PREPARE =
+            new Endpoint<>("job.prepare", AttemptAssignment.Packed.class, StartAnswer.class);
+
+    /** @param model as an attempt trains it, since one that computes a lost version again may have an older definition */
+    public record JobOfModel(long job, Model model) {}
+
+    /** @param known the node's latest seating in the job, if it has had one */
+    public record SeatingAnswer(Optional<Seating> known) {}
+
+    /** A driver that has taken a job over asks a node how it was laid out. */
+    public static final Endpoint<JobOfModel, SeatingAnswer> SEATING =
+            new Endpoint<>("job.seating", JobOfModel.class, SeatingAnswer.class);
 
     /** The driver gives an agent a grant. The answer is false if the agent does not have the run. */
     public static final Endpoint<LeasedGrant, Boolean> GRANT =

@@ -145,7 +145,8 @@ final class RebalancingTest {
         IntStream.range(0, 34).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers();
-        NodeAssignment present = clusterPlanner.assign(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of());
+        NodeAssignment present =
+                clusterPlanner.assign(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of(), Optional.empty());
 
         assertThat(clusterPlanner.larger(JOB, MODEL, present, all, Map.of(), 60))
                 .isEmpty();
@@ -278,11 +279,23 @@ final class RebalancingTest {
         speeds.learn(run.observations.lastingSpeeds());
 
         assertThat(clusterPlanner
-                        .assign(jobOn(NODES), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .assign(
+                                jobOn(NODES),
+                                MODEL,
+                                clusterPlanner.workers(),
+                                List.of(),
+                                speeds.of(0),
+                                Optional.empty())
                         .workers())
                 .hasSize(NODES);
         assertThat(clusterPlanner
-                        .assign(jobOn(NODES - 1), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .assign(
+                                jobOn(NODES - 1),
+                                MODEL,
+                                clusterPlanner.workers(),
+                                List.of(),
+                                speeds.of(0),
+                                Optional.empty())
                         .workers())
                 .hasSize(NODES - 1)
                 .doesNotContain(laggard);
@@ -311,7 +324,7 @@ final class RebalancingTest {
 
     private NodeAssignment assign(long memoryBytes, Map<String, Double> shown) {
         nodes.forEach(node -> offer(node, memoryBytes));
-        return clusterPlanner.assign(JOB, MODEL, clusterPlanner.workers(), List.of(), shown);
+        return clusterPlanner.assign(JOB, MODEL, clusterPlanner.workers(), List.of(), shown, Optional.empty());
     }
 
     private static void offer(ClusterNode node, long memoryBytes) {
