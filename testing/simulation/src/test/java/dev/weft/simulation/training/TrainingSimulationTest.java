@@ -53,7 +53,8 @@ final class TrainingSimulationTest {
                             "verdict SLOW_SYNCS",
                             "verdict SLOW_LINK",
                             "verdict PAUSES",
-                            "verdict AWAY");
+                            "verdict AWAY",
+                            "tiles taken over");
         }
     }
 

@@ -10,6 +10,7 @@ import dev.weft.executor.RunProfile;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.WorkCounters;
 import dev.weft.language.Operator;
+import dev.weft.planner.layout.Layout;
 import dev.weft.simulation.time.Scheduler;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -17,11 +18,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Stands in for the executor: the planner's own tiles, {@link Arithmetic} on them, and links in a ring that can break. */
 final class ToyEngine implements BlockExecutor {
@@ -52,6 +55,8 @@ final class ToyEngine implements BlockExecutor {
         private final Set<Long> kept = new HashSet<>();
         private final Thread thread;
         private final long startedAt = world.now();
+        private final Map<Long, Retiling> joinings = new HashMap<>();
+        private Layout layout;
         private RunProfile profile = profileAfter(0);
         private long allowed = -1;
         private boolean stopped;
@@ -60,13 +65,21 @@ final class ToyEngine implements BlockExecutor {
             this.spec = spec;
             this.runCallbacks = runCallbacks;
             this.gang = world.gangs.computeIfAbsent(spec.id(), _ -> new Gang(spec));
-            gang.members[spec.self()] = this;
+            layout = spec.layout();
+            gang.growTo(spec.peers().size());
+            gang.members.set(spec.self(), this);
             thread = world.scheduler.spawn(boot.life, this::run);
         }
 
         @Override
         public void retile(Retiling retiling) {
-            throw new AssertionError("These nodes show no speeds to follow");
+            world.check(retiling.joining().isPresent(), "These nodes show no speeds to follow");
+            if (joinings.putIfAbsent(retiling.from(), retiling) == null) {
+                world.check(
+                        spec.self() >= layout.nodeCount() || retiling.from() >= Retiling.earliestJoining(allowed),
+                        "A node hears too late that others join");
+                gang.growTo(retiling.layout().nodeCount());
+            }
         }
 
         @Override
@@ -77,7 +90,10 @@ final class ToyEngine implements BlockExecutor {
         private void run() {
             try {
                 List<FrozenVersion.Tile> state = load();
-                for (long iteration = spec.fromVersion() + 1; awaitTurn(iteration); iteration++) {
+                for (long iteration = spec.fromVersion() + 1; awaitTurn(iteration, state); iteration++) {
+                    if (joinings.containsKey(iteration)) {
+                        state = takeOver(gang.handedOverAt(iteration));
+                    }
                     state = update(state, iteration);
                     if (Plant.DOUBLED_UPDATE.isIn(world) && iteration > 0 && iteration == spec.fromVersion() + 1) {
                         state = update(state, iteration);
@@ -103,19 +119,44 @@ final class ToyEngine implements BlockExecutor {
         }
 
         private List<FrozenVersion.Tile> load() {
-            List<FrozenVersion.Tile> state = new ArrayList<>();
-            gang.tiles.forEach((slot, tiles) -> tiles.stream()
-                    .filter(tile -> tile.node() == spec.self())
-                    .forEach(tile -> {
-                        Matrix values = world.hollow ? null : Arithmetic.zeros(tile.rect());
-                        if (spec.fromVersion() >= 0) {
-                            runCallbacks.readState(slot, tile.rect(), values);
-                        }
-                        state.add(new FrozenVersion.Tile(slot, tile.rect(), values));
+            return ownTiles(tile -> {
+                if (spec.fromVersion() >= 0) {
+                    runCallbacks.readState(tile.slot(), tile.rect(), tile.values());
+                }
+            });
+        }
+
+        private List<FrozenVersion.Tile> takeOver(List<FrozenVersion.Tile> before) {
+            world.count("tiles taken over");
+            return ownTiles(tile -> before.stream()
+                    .filter(old -> !world.hollow
+                            && old.slot().equals(tile.slot())
+                            && old.rect().overlaps(tile.rect()))
+                    .forEach(old -> {
+                        Rect both = old.rect().intersect(tile.rect());
+                        windowOf(old, both).copyTo(windowOf(tile, both));
                     }));
+        }
+
+        private static Matrix windowOf(FrozenVersion.Tile tile, Rect part) {
+            return tile.values()
+                    .window(new Rect(
+                            part.rows().shift(-tile.rect().rows().from()),
+                            part.cols().shift(-tile.rect().cols().from())));
+        }
+
+        private List<FrozenVersion.Tile> ownTiles(Consumer<FrozenVersion.Tile> fill) {
+            List<FrozenVersion.Tile> state = new ArrayList<>();
+            gang.tilesOf(layout)
+                    .forEach((slot, tiles) -> tiles.stream()
+                            .filter(tile -> tile.node() == spec.self())
+                            .forEach(tile -> {
+                                Matrix values = world.hollow ? null : Arithmetic.zeros(tile.rect());
+                                state.add(new FrozenVersion.Tile(slot, tile.rect(), values));
+                                fill.accept(state.getLast());
+                            }));
             // Of several replicas, the last one saves.
-            state.removeIf(_ -> spec.self() / spec.layout().nodesPerReplica()
-                    < spec.layout().replicas() - 1);
+            state.removeIf(_ -> spec.self() / layout.nodesPerReplica() < layout.replicas() - 1);
             return state;
         }
 
@@ -136,19 +177,30 @@ final class ToyEngine implements BlockExecutor {
         }
 
         /** False once the run has stopped. */
-        private boolean awaitTurn(long iteration) {
+        private boolean awaitTurn(long iteration, List<FrozenVersion.Tile> state) {
             if (!world.scheduler.await(this, Scheduler.FOREVER, () -> allowed >= iteration)) {
                 return false;
             }
+            if (joinings.containsKey(iteration)) {
+                layout = joinings.get(iteration).layout();
+                world.check(
+                        gang.members.stream()
+                                .limit(layout.nodeCount())
+                                .allMatch(peer -> peer == null || peer.joinings.containsKey(iteration)),
+                        "Nodes join before all the others know of them");
+                gang.handedOverAt(iteration).addAll(state);
+            }
             gang.begin(iteration);
-            if (gang.hasBegun(iteration)) {
+            if (gang.hasBegun(iteration, layout.nodeCount())) {
                 world.scheduler.signal(gang);
             }
-            int next = (spec.self() + 1) % gang.members.length;
+            int next = (spec.self() + 1) % layout.nodeCount();
             long heardAt = world.now();
             while (!world.scheduler.await(
-                    gang, LINK_CHECK_NANOS, () -> gang.hasBegun(iteration) && hears(gang.members[next]))) {
-                Share peer = gang.members[next];
+                    gang,
+                    LINK_CHECK_NANOS,
+                    () -> gang.hasBegun(iteration, layout.nodeCount()) && hears(gang.members.get(next)))) {
+                Share peer = gang.members.get(next);
                 heardAt = hears(peer) ? world.now() : heardAt;
                 boolean hungUp =
                         peer != null && (peer.stopped || peer.isDead()) && peer.owner.server.powered && reaches(peer);
