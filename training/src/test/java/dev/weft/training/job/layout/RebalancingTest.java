@@ -6,7 +6,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.executor.WorkCounters;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
 import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Tile;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.testkit.MemoryCluster;
@@ -29,6 +36,8 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** From the nodes' reports to new shares, with the real planner. Of six equal nodes, one is made to run slowly. */
 final class RebalancingTest {
@@ -155,6 +164,43 @@ final class RebalancingTest {
     }
 
     @Test
+    void aSpareTakesALostNodesSeatAndNoOtherTileMoves() {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        Geometry geometry = ClusterPlanner.geometryOf(MODEL, NODES - 1);
+        NodeAssignment before = clusterPlanner.assign(
+                jobOn(NODES - 1), MODEL, clusterPlanner.workers(), List.of(), Map.of(), Optional.empty());
+        Layout vacated = before.plan().layout().withMachines(List.of(4, 3, Reseating.VACANT, 1, 0));
+
+        Plan after = new Reseating(MODEL.program(), geometry, before.machines().subList(0, NODES - 1), before.costs())
+                .afterLoss(vacated, Optional::empty)
+                .orElseThrow();
+
+        assertThat(after.layout()).isEqualTo(vacated.withMachines(List.of(4, 3, 2, 1, 0)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 0", "12, 7", "25, 11", "100, 40"})
+    void withoutASpareMostWeightsStayOnTheirNodes(int count, int lost) {
+        Geometry geometry = ClusterPlanner.geometryOf(MODEL, count);
+        List<Machine> machines = Collections.nCopies(count, new Machine(FLOPS, 1, AMPLE_BYTES));
+        Layout before = Planner.plan(MODEL.program(), geometry, machines, LinkCosts.NETWORK)
+                .layout()
+                .withMachines(IntStream.range(0, count)
+                        .mapToObj(place -> place == lost ? Reseating.VACANT : place > lost ? place - 1 : place)
+                        .toList());
+        Plan fresh = Planner.plan(MODEL.program(), geometry, machines.subList(1, count), LinkCosts.NETWORK);
+
+        Plan after = new Reseating(MODEL.program(), geometry, machines.subList(1, count), LinkCosts.NETWORK)
+                .afterLoss(before, () -> Optional.of(fresh))
+                .orElseThrow();
+        System.out.println("KEPT " + count + " " + shareThatStays(before, after.layout()) + " fresh "
+                + shareThatStays(before, fresh.layout()) + " time " + after.seconds() / fresh.seconds());
+
+        assertThat(shareThatStays(before, after.layout())).isGreaterThan(0.6);
+        assertThat(after.seconds()).isLessThan(1.07 * fresh.seconds());
+    }
+
+    @Test
     void aBurstMakesNoLaggard() {
         Run run = new Run();
         run.iterate(3, 1);
@@ -201,9 +247,7 @@ final class RebalancingTest {
         assertThat(layoutController.reconsider(second, clusterPlanner.workers(), HOUR, 60_000))
                 .isEmpty();
         idleFlops = FLOPS;
-        assertThat(layoutController.reconsider(second, clusterPlanner.workers(), HOUR, 120_000))
-                .isPresent();
-        assertThat(sit(Optional.of(second)).assignment().workers()).contains(laggard);
+        assertThat(takeIn(second, 120_000).workers()).contains(laggard);
     }
 
     @Test
@@ -217,8 +261,7 @@ final class RebalancingTest {
             now += wait;
             assertThat(layoutController.reconsider(attemptLayout, clusterPlanner.workers(), HOUR, now - 1))
                     .isEmpty();
-            assertThat(layoutController.reconsider(attemptLayout, clusterPlanner.workers(), HOUR, now))
-                    .isPresent();
+            assertThat(takeIn(attemptLayout, now).workers()).contains(laggard);
             attemptLayout = sit(Optional.of(attemptLayout));
         }
     }
@@ -311,6 +354,36 @@ final class RebalancingTest {
     private AttemptLayout sit(Optional<AttemptLayout> previous) {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         return layoutController.assign(MODEL, -1, clusterPlanner.workers(), List.of(), previous);
+    }
+
+    /** Takes in the nodes that are left out, which must need no new attempt. */
+    private NodeAssignment takeIn(AttemptLayout attemptLayout, long now) {
+        List<NodeProcessId> before = attemptLayout.assignment().workers();
+        var advice = layoutController.reconsider(attemptLayout, clusterPlanner.workers(), HOUR, now);
+        attemptLayout.admit(((LayoutController.Enlarge) advice.orElseThrow()).assignment());
+        assertThat(layoutController.review(attemptLayout, HOUR, now)).containsInstanceOf(LayoutController.Shift.class);
+        assertThat(attemptLayout.assignment().workers().subList(0, before.size()))
+                .isEqualTo(before);
+        return attemptLayout.assignment();
+    }
+
+    private static double shareThatStays(Layout before, Layout after) {
+        double all = 0;
+        double staying = 0;
+        for (int home = 0; home < before.homes().size(); home++) {
+            for (Tile old : before.homes().get(home).tiles()) {
+                all += (double) old.rect().elements();
+                staying += after.homes().get(home).tiles().stream()
+                        .filter(tile -> tile.rect().overlaps(old.rect())
+                                && after.machines()
+                                        .get(tile.node())
+                                        .equals(before.machines().get(old.node())))
+                        .mapToDouble(tile ->
+                                (double) tile.rect().intersect(old.rect()).elements())
+                        .sum();
+            }
+        }
+        return staying / all;
     }
 
     private AttemptLayout evict(AttemptLayout attemptLayout, NodeProcessId laggard, long now) {
