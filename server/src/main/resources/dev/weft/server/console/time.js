@@ -15,8 +15,9 @@ const PARTS = [
 export function readTimes(client, model) {
   return client.rows(`
     SELECT place, node, avg(seconds) AS seconds, avg(arithmetic) AS arithmetic, avg(products) AS products, avg(links) AS links, avg(waiting) AS waiting
-    FROM (SELECT *, rank() OVER (PARTITION BY place ORDER BY iteration DESC) AS age FROM system.iterations WHERE model = ${literal(model)})
-    WHERE age <= ${ITERATIONS_AVERAGED} GROUP BY place, node ORDER BY place`);
+    FROM (SELECT *, rank() OVER (PARTITION BY attempt, place ORDER BY iteration DESC) AS age, max(attempt) OVER () AS latest
+          FROM system.iterations WHERE model = ${literal(model)})
+    WHERE attempt = latest AND age <= ${ITERATIONS_AVERAGED} GROUP BY place, node ORDER BY place`);
 }
 
 const duration = seconds => seconds < 1 ? `${figure(1000 * seconds)} ms` : `${figure(seconds)} s`;

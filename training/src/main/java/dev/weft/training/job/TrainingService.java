@@ -19,8 +19,8 @@ import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.agent.Agents;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.driver.Drivers;
+import dev.weft.training.job.layout.AttemptTimes;
 import dev.weft.training.job.layout.ClusterPlanner;
-import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.NodeTrace;
@@ -226,8 +226,8 @@ public final class TrainingService implements AutoCloseable {
         return drivers.orElseThrow().profiles(job);
     }
 
-    /** Each node's time in the latest iterations of such a job. */
-    public List<IterationTime> iterationTimes(long job) {
+    /** Each node's time in the latest iterations of such a job, attempt by attempt. */
+    public List<AttemptTimes> iterationTimes(long job) {
         return drivers.orElseThrow().iterationTimes(job);
     }
 

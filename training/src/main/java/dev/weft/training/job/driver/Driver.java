@@ -12,8 +12,8 @@ import dev.weft.training.job.control.JobGoal;
 import dev.weft.training.job.control.JobStateMachine;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.layout.AttemptLayout;
+import dev.weft.training.job.layout.AttemptTimes;
 import dev.weft.training.job.layout.ClusterPlanner;
-import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.LayoutController;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
@@ -62,6 +62,8 @@ final class Driver implements AutoCloseable {
     private Errands errands = new Errands();
 
     private volatile Optional<AttemptLayout> latest = Optional.empty();
+    private long latestAttempt;
+    private List<AttemptTimes> earlierTimes = List.of();
     private RunningAttempt running;
     private volatile long attempt;
     private volatile boolean closed;
@@ -160,8 +162,9 @@ final class Driver implements AutoCloseable {
         return latest.map(AttemptLayout::profiles).orElse(List.of());
     }
 
-    List<IterationTime> iterationTimes() {
-        return latest.map(AttemptLayout::iterationTimes).orElse(List.of());
+    synchronized List<AttemptTimes> iterationTimes() {
+        return latest.map(layout -> layout.iterationTimes(latestAttempt).after(earlierTimes))
+                .orElse(List.of());
     }
 
     SamplingTally sampled() {
@@ -250,6 +253,8 @@ final class Driver implements AutoCloseable {
                 throw new CancellationException("The job is ending");
             }
             running = opened;
+            earlierTimes = iterationTimes();
+            latestAttempt = opened.run().attempt();
             latest = Optional.of(opened.attemptLayout());
         }
         return new DriverEvent.Opened(opener.announce(opened));

@@ -12,8 +12,8 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.layout.AttemptTimes;
 import dev.weft.training.job.layout.ClusterPlanner;
-import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
@@ -52,10 +52,10 @@ public final class Drivers implements AutoCloseable {
 
     record Profiles(List<NodeProfile> nodes) {}
 
-    record Times(List<IterationTime> times) {}
+    record Times(List<AttemptTimes> times) {}
 
     /** What is kept of a job that this gateway drove. */
-    private record Measured(List<NodeProfile> profiles, List<IterationTime> times, SamplingTally sampled) {
+    private record Measured(List<NodeProfile> profiles, List<AttemptTimes> times, SamplingTally sampled) {
         static Measured of(Driver driver) {
             return new Measured(driver.profiles(), driver.iterationTimes(), driver.sampled());
         }
@@ -109,7 +109,7 @@ public final class Drivers implements AutoCloseable {
                 .orElse(List.of());
     }
 
-    public List<IterationTime> iterationTimes(long job) {
+    public List<AttemptTimes> iterationTimes(long job) {
         return cluster.membership()
                 .leader()
                 .map(leader -> cluster.rpc().call(leader, TIMES, job, TIMES_TIMEOUT).times)

@@ -65,8 +65,15 @@ public final class AttemptLayout {
         report.profile().ifPresent(profile -> iterationLog.add(observations.placeOf(report.node()), profile));
     }
 
-    public List<IterationTime> iterationTimes() {
-        return iterationLog.times();
+    public AttemptTimes iterationTimes(long attempt) {
+        // The times are taken first, since a node may join meanwhile.
+        List<IterationTime> times = iterationLog.times();
+        return new AttemptTimes(
+                attempt,
+                assignment().seats().stream()
+                        .map(seat -> seat.node().address().toString())
+                        .toList(),
+                times);
     }
 
     public List<NodeProfile> profiles() {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The times of an attempt's latest iterations on each of its nodes. The more nodes there are, the fewer iterations it holds. */
 public final class IterationLog {
-    private static final int ENTRIES_MAX = 40_000;
+    static final int ENTRIES_MAX = 40_000;
     private static final int ENTRIES_PER_NODE_MAX = 1_000;
 
     /** For each place, the last version that was made without it. */

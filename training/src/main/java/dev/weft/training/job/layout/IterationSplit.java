@@ -3,9 +3,11 @@ package dev.weft.training.job.layout;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * An iteration of the whole cluster, split into four parts that add up to its length.
@@ -20,9 +22,11 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
         return arithmetic + links + slowestNode + roundTrip;
     }
 
-    /** Splits each iteration that every node has reported on, in order. */
+    /** Splits each iteration that every node which had joined by then has reported on, in order. */
     public static List<IterationSplit> of(List<IterationTime> times) {
-        long nodes = times.stream().mapToInt(IterationTime::place).distinct().count();
+        Map<Integer, Long> firstIterations = times.stream()
+                .collect(Collectors.toMap(
+                        IterationTime::place, time -> time.iteration() - time.iterations() + 1, Math::min));
         // Nodes report on short iterations at different moments, so each report counts for all iterations that it
         // covers.
         NavigableMap<Long, List<IterationTime>> byIteration = new TreeMap<>();
@@ -36,7 +40,10 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
                     .forEach(all -> all.add(time));
         }
         return byIteration.entrySet().stream()
-                .filter(entry -> entry.getValue().size() == nodes)
+                .filter(entry -> entry.getValue().size()
+                        == firstIterations.values().stream()
+                                .filter(first -> first <= entry.getKey())
+                                .count())
                 .map(entry -> of(entry.getKey(), entry.getValue()))
                 .toList();
     }

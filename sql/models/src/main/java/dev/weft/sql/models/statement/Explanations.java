@@ -92,8 +92,10 @@ final class Explanations {
                 : RunForecast.ofIterations(iterations, explanation, planningMillis / 1e3, sampling);
         Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
-        List<IterationSplit> splits =
-                IterationSplit.of(job.map(trainingService::iterationTimes).orElse(List.of()));
+        List<IterationSplit> splits = job.map(trainingService::iterationTimes)
+                .filter(attempts -> !attempts.isEmpty())
+                .map(attempts -> IterationSplit.of(attempts.getLast().times()))
+                .orElse(List.of());
         Optional<SamplingTally> sampled = job.filter(_ -> seesSource).map(trainingService::sampled);
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);

@@ -7,19 +7,17 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.job.TrainingService;
+import dev.weft.training.job.layout.AttemptTimes;
 import dev.weft.training.job.layout.IterationSplit;
 import dev.weft.training.job.layout.IterationTime;
-import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.records.Job;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** {@code system.iterations}: where each node's time went, in the latest iterations of each model's latest job. */
@@ -39,7 +37,8 @@ final class IterationsTable {
             new ColumnMetadata("round_trip", DOUBLE),
             new ColumnMetadata("products", DOUBLE),
             new ColumnMetadata("gigaflops", DOUBLE),
-            new ColumnMetadata("megabytes_sent", DOUBLE));
+            new ColumnMetadata("megabytes_sent", DOUBLE),
+            new ColumnMetadata("attempt", BIGINT));
 
     private IterationsTable() {}
 
@@ -47,15 +46,13 @@ final class IterationsTable {
         return new ProvidedTable.Computed(
                 COLUMNS,
                 predicate -> JobTables.latestJobs(permissions.get(), predicate).stream()
-                        .flatMap(job ->
-                                rows(job, trainingService.profiles(job.id()), trainingService.iterationTimes(job.id())))
+                        .flatMap(job -> trainingService.iterationTimes(job.id()).stream()
+                                .flatMap(attempt -> rows(job, attempt)))
                         .toList());
     }
 
-    private static Stream<List<Object>> rows(Job job, List<NodeProfile> nodes, List<IterationTime> times) {
-        Map<Integer, String> addresses = nodes.stream()
-                .collect(
-                        Collectors.toMap(NodeProfile::place, node -> node.node().toString()));
+    private static Stream<List<Object>> rows(Job job, AttemptTimes attempt) {
+        List<IterationTime> times = attempt.times();
         NavigableMap<Long, IterationSplit> splits = new TreeMap<>();
         IterationSplit.of(times).forEach(split -> splits.put(split.iteration(), split));
         return times.stream().map(time -> {
@@ -69,7 +66,7 @@ final class IterationsTable {
                     time.iteration(),
                     time.iterations(),
                     time.place(),
-                    addresses.get(time.place()),
+                    attempt.nodes().get(time.place()),
                     time.seconds(),
                     time.arithmetic(),
                     time.links(),
@@ -78,7 +75,8 @@ final class IterationsTable {
                     roundTrip,
                     time.products(),
                     time.gigaflops(),
-                    time.megabytesSent());
+                    time.megabytesSent(),
+                    attempt.attempt());
         });
     }
 }
