@@ -24,6 +24,12 @@ public record Retiling(long from, Layout layout, Optional<Joining> joining) {
         this(from, layout, Optional.empty());
     }
 
+    /** Whether a run can change from one layout to another. How it cuts its frames, and whether it waits for saves, is settled at its start. */
+    public static boolean canFollow(Layout before, Layout after) {
+        return (before.thrift().window() > 0 || after.thrift().window() == 0)
+                && (before.thrift().waitsForSaves() || !after.thrift().waitsForSaves());
+    }
+
     /** The first iteration at which nodes can join. A frame that has begun with the last one allowed may hold several more. */
     public static long earliestJoining(long allowed) {
         return allowed + ByteCutter.DEFAULT.iterationsMax();

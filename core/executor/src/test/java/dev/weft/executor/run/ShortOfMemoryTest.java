@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.executor.NodeMemory;
+import dev.weft.executor.Retiling;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.ScratchException;
 import dev.weft.language.Precision;
@@ -23,6 +24,7 @@ import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.explain.MemoryShortage;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LayoutSkeleton;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
@@ -32,8 +34,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +173,47 @@ final class ShortOfMemoryTest {
         assertThat(rehearsal.run(layout, fromVersion, threads, _ -> budget, scratch))
                 .isEqualTo(rehearsal.expected(fromVersion));
         assertThat(scratch).isEmptyDirectory();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void tilesChangeHandsWithinTheLeastBudgetThatIsAccepted(int seed) throws IOException {
+        Random random = new Random(seed * 611_953L);
+        Program program = anyProgram(random);
+        Geometry geometry = anyGeometry(random, pick(random, 2, 3, 4));
+        double[] speeds = random.doubles(geometry.nodes(), 5e10, 2e11).toArray();
+        NavigableMap<Long, List<Layout>> accepted = new TreeMap<>();
+        try {
+            for (long budget =
+                            4 * plan(program, geometry, 1, 1L << 30).estimate().maxMemoryBytes();
+                    ;
+                    budget = budget * 3 / 4) {
+                long each = budget;
+                List<Machine> uneven = DoubleStream.of(speeds)
+                        .mapToObj(flops -> new Machine(flops, 1, each))
+                        .toList();
+                Layout before = plan(program, geometry, 1, budget).layout();
+                var skeleton = new LayoutSkeleton(before.strategy(), before.replicas(), before.machines());
+                Layout after = Planner.rebalance(program, geometry, uneven, LinkCosts.LOOPBACK, skeleton)
+                        .layout();
+                if (Retiling.canFollow(before, after)) {
+                    accepted.put(budget, List.of(before, after));
+                }
+            }
+        } catch (ModelTooLargeException _) {
+            // That was the least.
+        }
+        List<Layout> layouts = accepted.firstEntry().getValue();
+        Rehearsal rehearsal = new Rehearsal(program, 6);
+
+        assertThat(rehearsal.run(
+                        layouts.getFirst(),
+                        0,
+                        1,
+                        _ -> accepted.firstKey(),
+                        scratch,
+                        new Retiling(2, layouts.getLast())))
+                .isEqualTo(rehearsal.expected(0));
     }
 
     /** The formula reads a transpose, whose pieces make a node's buffers larger than its tiles. */

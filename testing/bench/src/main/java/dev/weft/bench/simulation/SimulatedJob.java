@@ -170,7 +170,6 @@ final class SimulatedJob {
                 .forecast()
                 .flatMap(forecast ->
                         due.propose(observations.assignment(), forecast, free, Double.MAX_VALUE, time.millis()))
-                .filter(Balancer.Proposal::live)
                 .map(Balancer.Proposal::assignment);
     }
 

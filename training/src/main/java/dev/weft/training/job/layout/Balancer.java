@@ -44,17 +44,26 @@ public final class Balancer {
     /** During a move a node holds both its old and its new tiles, so it needs this many times its usual memory. */
     private static final double ROOM_TO_MOVE = 1.1;
 
-    /**
-     * A better layout, and what it costs to change to it.
-     *
-     * @param live whether tiles can move between two iterations; if not, the change takes a commit and a new attempt
-     */
-    public record Proposal(NodeAssignment assignment, boolean live, double costSeconds, String reason) {}
+    /** Without that room tiles are spilled on their way, which makes a move so many times as costly. */
+    private static final double COST_WITHOUT_ROOM = 4;
+
+    /** Each promise that was not kept raises the gain that the next must show by this much, and each review without a shift lowers it. */
+    private static final double DISTRUST_STEP = 0.04;
+
+    private static final double DISTRUST_KEPT = 0.9;
+
+    /** A better layout, and what it costs to change to it between two iterations. */
+    public record Proposal(NodeAssignment assignment, double costSeconds, String reason) {}
 
     private final Program program;
     private final Geometry geometry;
 
     private long dueAt = Long.MIN_VALUE;
+    private double distrust;
+    /** The slowest node's time if the last proposal gives half of what it promised. */
+    private double owedSeconds = Double.POSITIVE_INFINITY;
+    /** How uneven the last search left the nodes. Where tiles are only a few blocks wide, another would do no better. */
+    private double unevenAtBest = 1;
 
     public Balancer(Program program, Geometry geometry) {
         this.program = program;
@@ -81,19 +90,25 @@ public final class Balancer {
                 .mapToDouble(TileRebalancer.Cost::seconds)
                 .average()
                 .orElseThrow();
-        if (slowest < GAIN_MIN * mean) {
+        distrust = slowest > owedSeconds ? distrust + DISTRUST_STEP : distrust * DISTRUST_KEPT;
+        owedSeconds = Double.POSITIVE_INFINITY;
+        double gainMin = GAIN_MIN + distrust;
+        if (slowest < gainMin * mean) {
             return Optional.empty();
         }
         double iterations = Math.min(secondsLeft, Math.max(HORIZON_SECONDS, 3 * slowest)) / slowest;
-        return watched(() -> candidates(present, machines, costs)).stream()
-                .filter(plan -> plan.estimate().busiestSeconds() * GAIN_MIN < slowest)
-                .filter(plan -> fits(present, plan, bytesFree, 1))
+        Optional<Proposal> best = watched(() -> candidates(present, machines, costs, slowest / mean)).stream()
+                .filter(plan -> plan.estimate().busiestSeconds() * gainMin < slowest)
+                .filter(plan -> present.canMoveTo(plan) && fits(present, plan, bytesFree, 1))
                 .map(plan -> proposal(present, present.with(plan, machines), bytesFree, slowest))
                 .filter(proposal -> total(proposal, iterations) < slowest * iterations)
-                // What slows a node often passes within a minute, and a job that can shift tiles must not give that up
-                // for it.
-                .filter(proposal -> proposal.live() || !hasRoomToMove(present, present.plan(), bytesFree))
+                // What slows a node often passes within a minute, and a job that has room must not give that up for it.
+                .filter(proposal -> hasRoomToMove(present, proposal.assignment().plan(), bytesFree)
+                        || !hasRoomToMove(present, present.plan(), bytesFree))
                 .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
+        best.ifPresent(proposal ->
+                owedSeconds = (slowest + proposal.assignment().plan().estimate().busiestSeconds()) / 2);
+        return best;
     }
 
     /** Runs the planner under its time limit. If that fails, the job simply keeps its present layout. */
@@ -105,21 +120,28 @@ public final class Balancer {
         }
     }
 
-    private List<Plan> candidates(NodeAssignment present, List<Machine> machines, List<TileRebalancer.Cost> costs) {
+    private List<Plan> candidates(
+            NodeAssignment present, List<Machine> machines, List<TileRebalancer.Cost> costs, double uneven) {
         Layout layout = present.plan().layout();
         List<Plan> plans = new ArrayList<>();
         if (isAmple(layout)) {
             plans.add(Planner.price(program, TileRebalancer.evenOut(layout, costs), machines, present.costs()));
-            if (isUneven(plans.getLast(), GAIN_MIN)) {
+            if (unevenness(plans.getLast()) > GAIN_MIN) {
                 NodeAssignment first = present.with(plans.getLast(), machines);
                 Layout again = TileRebalancer.evenOut(first.plan().layout(), costs(first, machines));
                 plans.add(Planner.price(program, again, machines, present.costs()));
             }
         }
-        if (plans.stream().allMatch(plan -> isUneven(plan, UNEVEN) || !plan.fits(machines))) {
+        double left = plans.stream()
+                .filter(plan -> plan.fits(machines))
+                .mapToDouble(Balancer::unevenness)
+                .min()
+                .orElse(uneven);
+        if (left > Math.max(UNEVEN, GAIN_MIN * unevenAtBest)) {
             try {
                 var layoutSkeleton = new LayoutSkeleton(layout.strategy(), layout.replicas(), layout.machines());
                 plans.add(Planner.rebalance(program, geometry, machines, present.costs(), layoutSkeleton));
+                unevenAtBest = Math.min(left, unevenness(plans.getLast()));
             } catch (ModelTooLargeException _) {
                 // The shares that would suit these speeds do not fit.
             }
@@ -131,8 +153,8 @@ public final class Balancer {
         return layout.thrift().equals(MemoryPolicy.NONE);
     }
 
-    private static boolean isUneven(Plan plan, double ratio) {
-        return plan.estimate().busiestSeconds() > ratio * plan.estimate().meanSeconds();
+    private static double unevenness(Plan plan) {
+        return plan.estimate().busiestSeconds() / plan.estimate().meanSeconds();
     }
 
     /** Returns what each node's tiles cost it. Nodes that hold the same tiles in different replicas all count as the slowest of them. */
@@ -166,12 +188,12 @@ public final class Balancer {
     private static Proposal proposal(
             NodeAssignment present, NodeAssignment next, List<Long> bytesFree, double slowest) {
         Layout before = present.plan().layout();
-        boolean live =
+        boolean hasRoom =
                 hasRoomToMove(present, present.plan(), bytesFree) && hasRoomToMove(present, next.plan(), bytesFree);
-        double cost = live ? PLANNING_SECONDS + moveSeconds(before, next) : NodeAssignment.newAttemptSeconds(slowest);
+        double cost = PLANNING_SECONDS + (hasRoom ? 1 : COST_WITHOUT_ROOM) * moveSeconds(before, next);
         String reason = "the slowest node needs %.2f s an iteration, and new shares promise %.2f s at a cost of %.2f s"
                 .formatted(slowest, next.plan().estimate().busiestSeconds(), cost);
-        return new Proposal(next, live, cost, reason);
+        return new Proposal(next, cost, reason);
     }
 
     private static double total(Proposal proposal, double iterations) {

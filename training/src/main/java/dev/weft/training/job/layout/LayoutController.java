@@ -185,12 +185,8 @@ public final class LayoutController {
                         secondsLeft,
                         now)
                 .map(proposal -> {
-                    if (proposal.live()) {
-                        attemptLayout.observations.retiled(proposal.assignment());
-                        return new Shift(proposal.assignment(), proposal.reason());
-                    }
-                    attemptLayout.giveWayTo(proposal.assignment(), attemptLayout.considered());
-                    return new Reassign(proposal.reason());
+                    attemptLayout.observations.retiled(proposal.assignment());
+                    return new Shift(proposal.assignment(), proposal.reason());
                 });
     }
 

@@ -1,9 +1,9 @@
 package dev.weft.training.job.layout;
 
+import dev.weft.executor.Retiling;
 import dev.weft.planner.Plan;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
-import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
 import dev.weft.training.job.protocol.Seating;
@@ -36,11 +36,8 @@ public record NodeAssignment(
         return new Seating(plan.layout(), seats.stream().map(AssignedNode::node).toList());
     }
 
-    /** Whether a run can change to another plan. How it cuts its frames, and whether it waits for saves, is settled at its start. */
     boolean canMoveTo(Plan next) {
-        MemoryPolicy before = plan.layout().thrift();
-        MemoryPolicy after = next.layout().thrift();
-        return (before.window() > 0 || after.window() == 0) && (before.waitsForSaves() || !after.waitsForSaves());
+        return Retiling.canFollow(plan.layout(), next.layout());
     }
 
     Machine machine(int place) {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,6 @@ final class RebalancingTest {
         run.iterate(1, 2);
         Proposal better = run.propose(HOUR).orElseThrow();
 
-        assertThat(better.live()).isTrue();
         assertThat(better.assignment().workers()).isEqualTo(run.assignment.workers());
         assertThat(relativeShare(run.assignment)).isCloseTo(1, within(0.1));
         assertThat(relativeShare(better.assignment())).isCloseTo(0.5, within(0.12));
@@ -99,6 +99,24 @@ final class RebalancingTest {
         run.adopt(run.propose(HOUR).orElseThrow());
         run.iterate(3, 2);
         assertThat(run.propose(HOUR)).isEmpty();
+    }
+
+    @Test
+    void sharesSettleWhereSpeedsAreMereNoise() {
+        Run run = new Run();
+        Random random = new Random(1);
+        int shifts = 0;
+        for (int review = 0; review < 40; review++) {
+            List<Machine> seen = run.assignment.machines().stream()
+                    .map(machine -> new Machine(FLOPS * random.nextDouble(0.9, 1.1), 1, machine.memoryBytes()))
+                    .toList();
+            Optional<Proposal> proposal =
+                    run.balancer.propose(run.assignment, seen, Collections.nCopies(NODES, AMPLE_BYTES), HOUR, 0);
+            proposal.ifPresent(run::adopt);
+            shifts += proposal.isPresent() && review >= 20 ? 1 : 0;
+        }
+
+        assertThat(shifts).as("shifts in the last twenty reviews").isLessThan(7);
     }
 
     @Test
@@ -125,18 +143,18 @@ final class RebalancingTest {
     }
 
     @Test
-    void withoutRoomToMoveTilesItTakesANewAttempt() {
+    void tilesMoveEvenWithoutRoomToSpare() {
         Run run = new Run();
         run.iterate(2, 2);
         long needed =
                 run.propose(HOUR).orElseThrow().assignment().plan().estimate().maxMemoryBytes();
 
-        assertThat(run.propose(HOUR, needed).orElseThrow().live()).isFalse();
+        assertThat(run.propose(HOUR, needed)).isPresent();
         assertThat(run.propose(HOUR, needed / 2)).isEmpty();
     }
 
     @Test
-    void aJobThatCanShiftTilesOpensNoAttemptForSharesThatCannot() {
+    void aJobThatHasRoomToMoveTilesDoesNotGiveItUp() {
         Run run = new Run();
         run.iterate(2, 3);
         long now = run.assignment.plan().estimate().maxMemoryBytes();
@@ -145,7 +163,9 @@ final class RebalancingTest {
         long roomForNowOnly = Math.max(needed, now + now / 9);
         assertThat(roomForNowOnly).isLessThan(needed + needed / 11);
 
-        assertThat(run.propose(HOUR, roomForNowOnly).filter(proposal -> !proposal.live()))
+        assertThat(run.propose(HOUR, roomForNowOnly)
+                        .filter(proposal ->
+                                1.1 * proposal.assignment().plan().estimate().maxMemoryBytes() > roomForNowOnly))
                 .isEmpty();
     }
 
