@@ -87,6 +87,9 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         if (retiling.from() <= spec.lastFixedIteration()) {
             throw new IllegalArgumentException("Too early for new shares: " + retiling.from());
         }
+        if (retiling.joining().isPresent() && keys.tableCount() > 0) {
+            throw new IllegalArgumentException("The rows of keyed tables cannot change hands");
+        }
         retiling.joining().ifPresent(joining -> links.admit(joining.before().nodeCount(), joining.newcomers()));
         retilings.put(retiling.from(), retiling);
     }

@@ -499,7 +499,7 @@ final class ExecutorTest {
         Random joins = new Random(first.homes().size()
                 + 31L * first.nodeCount()
                 + changes.getLast().from());
-        for (int more = 1; more <= 2; more++) {
+        for (int more = 1; more <= 2 && program.keyedTables().isEmpty(); more++) {
             Layout before = changes.getLast().layout();
             Layout after = anyLayout(program, joins, before.nodeCount() + more, first.block());
             if (after.nodeCount() > before.nodeCount()) {
