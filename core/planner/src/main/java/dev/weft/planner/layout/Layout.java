@@ -86,7 +86,18 @@ public record Layout(
 
     public Layout withMachines(List<Integer> others) {
         return new Layout(
-                strategy, others, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, thrift, wire, slack);
+                strategy,
+                others,
+                replicas,
+                homes,
+                block,
+                grain,
+                microBatch,
+                groupRowsMax,
+                pieceWidth,
+                thrift,
+                wire,
+                slack);
     }
 
     public Layout withMicroBatch(int rows) {
