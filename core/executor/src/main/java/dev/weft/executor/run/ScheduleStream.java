@@ -1,5 +1,7 @@
 package dev.weft.executor.run;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
 import dev.weft.language.Slot;
@@ -107,6 +109,10 @@ final class ScheduleStream {
     /** Plans the moves that lead to the retiling's layout, unless that holds already. */
     private void adopt(Retiling retiling) {
         if (retiling.layout().nodeCount() > layout.nodeCount()) {
+            checkState(
+                    retiling.from() == iteration,
+                    "Nodes were to join at iteration %s, within a frame",
+                    retiling.from());
             beginAgain(retiling.joining().orElseThrow().before(), retiling.layout());
         } else if (retiling.from() > retiledAt) {
             moveTo(schedulerOf(retiling.layout()));

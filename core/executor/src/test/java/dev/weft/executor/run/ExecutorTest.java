@@ -503,7 +503,8 @@ final class ExecutorTest {
             Layout before = changes.getLast().layout();
             Layout after = anyLayout(program, joins, before.nodeCount() + more, first.block());
             if (after.nodeCount() > before.nodeCount()) {
-                changes.add(Rehearsal.joining(changes.getLast().from() + more, before, after));
+                changes.add(Rehearsal.joining(
+                        Math.max(Retiling.earliestJoining(2), changes.getLast().from() + more), before, after));
             }
         }
         Retiling[] retilings = changes.toArray(Retiling[]::new);

@@ -60,14 +60,10 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
     /** Adds machines to a running layout, until it has as many as a fresh plan. The others keep their places. */
     Optional<Plan> enlarged(Plan present, Plan fresh) {
         List<Integer> line = present.layout().machines();
-        Optional<Plan> kept = Optional.of(present).filter(plan -> isPlain(plan.layout()));
         List<Integer> newcomers = newcomers(fresh, line);
-        if (newcomers.size() == 1) {
-            kept = kept.flatMap(
-                    plan -> evened(TileRebalancer.withTwin(plan.layout(), busiest(plan), newcomers.getFirst())));
-        } else {
-            kept = Optional.empty();
-        }
+        Optional<Plan> kept = newcomers.size() == 1 && isPlain(present.layout())
+                ? evened(TileRebalancer.withTwin(present.layout(), busiest(present), newcomers.getFirst()))
+                : Optional.empty();
         return kept.filter(plan -> rivals(plan, fresh)).isPresent()
                 ? kept
                 : Stream.concat(kept.stream(), inLine(fresh, line).stream())
@@ -75,19 +71,23 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
     }
 
     private Optional<Plan> keeping(Layout layout) {
-        if (!layout.machines().contains(VACANT)) {
-            return layout.thrift().equals(MemoryPolicy.NONE)
-                    ? Optional.of(price(layout)).filter(plan -> plan.fits(machines))
-                    : Optional.empty();
-        }
-        if (!isPlain(layout)) {
+        List<Integer> left =
+                layout.machines().stream().filter(machine -> machine != VACANT).toList();
+        if (left.size() < layout.nodeCount() && layout.replicas() > 1) {
             return Optional.empty();
+        }
+        if (!layout.thrift().equals(MemoryPolicy.NONE)) {
+            // Only a search finds what to give up for the sake of memory.
+            return searchLike(layout, left);
+        }
+        if (left.size() == layout.nodeCount()) {
+            return Optional.of(price(layout)).filter(plan -> plan.fits(machines));
         }
         Layout shared = layout;
         while (shared.machines().contains(VACANT)) {
             shared = TileRebalancer.without(shared, shared.machines().indexOf(VACANT));
         }
-        return evened(shared);
+        return evened(shared).or(() -> searchLike(layout, left));
     }
 
     /** Whether a plan is slower than the layout that it came from by no more than the work of the vacant places. */
@@ -107,9 +107,12 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
         List<Integer> order = Stream.concat(line.stream(), newcomers(model, line).stream())
                 .limit(model.layout().nodeCount())
                 .toList();
+        return searchLike(model.layout(), order);
+    }
+
+    private Optional<Plan> searchLike(Layout model, List<Integer> order) {
         try {
-            var skeleton =
-                    new LayoutSkeleton(model.layout().strategy(), model.layout().replicas(), order);
+            var skeleton = new LayoutSkeleton(model.strategy(), model.replicas(), order);
             return Optional.of(Planner.rebalance(program, geometry, machines, costs, skeleton));
         } catch (ModelTooLargeException _) {
             return Optional.empty();
