@@ -7,6 +7,7 @@ import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.executor.Retiling;
 import dev.weft.language.Step;
 import dev.weft.planner.ModelTooLargeException;
 import dev.weft.planner.Plan;
@@ -257,7 +258,8 @@ public final class ClusterPlanner {
         Plan fresh =
                 new Plan(layoutOn(candidates, larger.seating()), larger.plan().estimate());
         if (!model.program().keyedTables().isEmpty()
-                || !isSteady(model)
+                || Retiling.earliestJoining(nextIteration(model))
+                        < model.program().steadyFrom()
                 || Stream.of(from, fresh)
                         .anyMatch(plan -> plan.layout().machines().contains(Reseating.VACANT))) {
             return Optional.empty();

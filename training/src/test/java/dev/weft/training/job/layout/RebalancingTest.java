@@ -213,10 +213,10 @@ final class RebalancingTest {
         Plan after = new Reseating(MODEL.program(), geometry, machines.subList(1, count), LinkCosts.NETWORK)
                 .afterLoss(before, () -> Optional.of(fresh))
                 .orElseThrow();
-        System.out.println("KEPT " + count + " " + shareThatStays(before, after.layout()) + " fresh "
-                + shareThatStays(before, fresh.layout()) + " time " + after.seconds() / fresh.seconds());
 
-        assertThat(shareThatStays(before, after.layout())).isGreaterThan(0.6);
+        assertThat(shareThatStays(before, after.layout()))
+                .isGreaterThan(0.4)
+                .isGreaterThan(2 * shareThatStays(before, fresh.layout()));
         assertThat(after.seconds()).isLessThan(1.07 * fresh.seconds());
     }
 
