@@ -35,6 +35,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
+| [Nodes that leave and join a job](leaving-and-joining.md) | A job follows the judge, keeps its layout after a fault, and takes nodes in without a new attempt |
 | [Short of memory](short-of-memory.md) | What training gives up when it does not fit |
 | [Speed on one machine](desk.md) | What closed the gap to PyTorch, and what did nothing |
 | [Small jobs](small-jobs.md) | What one operation, and one `TRAIN`, costs |

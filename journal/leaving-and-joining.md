@@ -1,0 +1,52 @@
+# Nodes that leave and join a job
+
+## The problem
+
+With a node killed every five minutes and restarted, `rack` [kept 88% of its goodput](runs-on-real-machines.md#kills-residual-blocks-and-adam). Each kill cost two attempts, one without the node and one with it,
+and each was laid out afresh, so that nearly all tiles came over the network. A node that was only sick was never left. And an attempt had rules and bans of its own for silent and uncallable nodes, beside the cluster's.
+
+## Who decides
+
+A job now gives evidence, and follows the judge's verdicts. It doubts a node that misses a call or is blamed for a broken link, and accuses one that is up though its agent is silent, or that the inquest finds at fault.
+
+Three things stayed with the job, since the judge cannot know them.
+
+- How long to wait for a node that is down depends on the unsaved work. A node that is down because it cannot be called, while its reports go on, gets no wait. We first gave it the usual one, and an old test rightly failed.
+- A standstill ends the attempt and blames nobody.
+- A link between two workers times out by itself, since no gateway sees it. That is evidence for the inquest.
+
+A sick node is left at the next commit, once the attempt without it has been planned. One that pauses or has a slow link would stretch that commit by its own factor, so it gets 4 s, or a tenth of the unsaved time.
+One with a slow disk does not slow the iterations, and is waited for as long as anything moves. An absent node is waited for.
+
+## Keeping the layout
+
+A spare takes the place, and nothing else moves. Without one, the node's tiles go to the others of their grids, and the borders are evened out. If that costs over 3% more than the node's share, a fresh plan is made for comparison,
+and then one of its kind with the nodes in their old order. The share of weights that stay on their node, for three matrices of 8,192 by 8,192 (`RebalancingTest`):
+
+| Nodes, and the lost place | Fresh | Kept | Planned time, kept over fresh |
+|---|--:|--:|--:|
+| 12, the first | 2% | 51% | 1.00 |
+| 12, the eighth | 14% | 60% | 1.00 |
+| 25 | 10% | 87% | 1.05 |
+| 100 | 3% | 95% | 1.00 |
+
+We had guessed over 60% for twelve nodes. But a small grid changes its shape when it loses a node.
+
+A new leader needs the layout too. Storing it would put 14 kB into the log at every shift, so the leader asks eight nodes instead. A wrong answer costs only time.
+
+## Joining
+
+| Option | Verdict |
+|---|---|
+| A commit and a new attempt | Remains for keyed tables, whose rows are spread by the number of nodes, and for a plan that would have to give up more for lack of memory |
+| The newcomer replays the attempt's schedules, to learn what the frames have left where | Not built. It grows with the night's iterations and shifts |
+| A node sends the newcomer that state | Not built. It needs a second protocol on the links |
+| **All begin their frames again at an agreed iteration, as if from a commit** | Built |
+
+The others first move the version to where a run of the old layout would load it, which as a rule moves only light slots, and drop all else. From there the move to the new layout is a function of the two layouts alone.
+A frame that has begun may hold four iterations, so a node joins four iterations after it is announced. The driver grants that iteration only when every node has acknowledged the newcomer, so that none refuses its links.
+Before all that the newcomer binds the program, which takes a cold node seconds.
+
+A version is committed when all nodes that had joined by then have saved it. The check that the tiles cover the model, and the fencing, are as before.
+
+Leaving in place was not built. It would spare one commit and a load from the nodes' own disks, but a sick node would have to send its tiles, and places would need renumbering. So a job with a large `commit_every` keeps an absent node until its next multiple.
