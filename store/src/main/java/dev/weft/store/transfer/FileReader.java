@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
@@ -109,6 +110,7 @@ public final class FileReader {
     private final PieceBuffers buffers = new PieceBuffers();
     private final ReadRace race;
     private final Lane calls;
+    private final Executor diskThreads;
     private final Lane disk;
     private volatile Deadline diskTrusted;
 
@@ -116,6 +118,7 @@ public final class FileReader {
             ClusterNode cluster, LocalCopies copies, GroupView view, Executor callThreads, Executor diskThreads) {
         this.race = new ReadRace(cluster.clock());
         this.calls = new Lane(callThreads);
+        this.diskThreads = diskThreads;
         this.disk = new Lane(diskThreads);
         this.diskTrusted = Deadline.after(Duration.ZERO, cluster.clock());
         this.cluster = cluster;
@@ -153,7 +156,7 @@ public final class FileReader {
     }
 
     private void readPiece(Range range, ByteBuffer into) {
-        if (range.length() <= SMALL_READ_BYTES && !diskTrusted.passed() && readOwn(range, into)) {
+        if (isQuick(range) && readOwn(range, into)) {
             return;
         }
         Map<Holder, Miss> misses = new LinkedHashMap<>();
@@ -240,6 +243,10 @@ public final class FileReader {
         return holders;
     }
 
+    private boolean isQuick(Range range) {
+        return range.length() <= SMALL_READ_BYTES && !diskTrusted.passed();
+    }
+
     private boolean readOwn(Range range, ByteBuffer into) {
         return copies.knows(range.file()) && lookOnDisk(range, into) == Finding.READ;
     }
@@ -303,7 +310,11 @@ public final class FileReader {
         Objects.checkFromIndexSize(
                 range.position(), range.length(), range.file().size());
         var bytes = ByteBuffer.allocate(range.length());
-        Finding finding = copies.look(range.file(), range.position(), bytes);
+        // A slow disk must not take up the few threads that carry all of this node's calls.
+        Finding finding = isQuick(range)
+                ? lookOnDisk(range, bytes)
+                : CompletableFuture.supplyAsync(() -> lookOnDisk(range, bytes), diskThreads)
+                        .join();
         if (finding != Finding.READ) {
             return RpcMessage.of(new Bytes(finding, 0));
         }

@@ -119,11 +119,14 @@ final class TroubledNodesTest {
             sql.execute("UPDATE slow SET n = 9999");
             sendAndForget(leader, "admin", "TRAIN MODEL frozen TO VERSION 5");
 
-            // Opening a named pipe never returns, like a read from a disk that hangs.
+            // Opening a named pipe never returns, like a read from a disk that hangs. No copy is left to turn to.
             sql.execute("CREATE TABLE hanging AS SELECT 1 n");
-            Path copy = clogged.dir().resolve("store/" + sql.value("SELECT file FROM \"hanging$files\""));
-            Await.until("the node has a copy", () -> Files.deleteIfExists(copy));
-            Command.run("mkfifo", copy.toString()).orThrow();
+            Object file = sql.value("SELECT file FROM \"hanging$files\"");
+            for (LocalNode holder : cluster.nodes()) {
+                Path copy = holder.dir().resolve("store/" + file);
+                Await.until("the node has a copy", () -> Files.deleteIfExists(copy));
+                Command.run("mkfifo", copy.toString()).orThrow();
+            }
             for (int user = 0; user < 8; user++) {
                 sendAndForget(clogged, "user" + user, "SELECT n FROM hanging");
             }

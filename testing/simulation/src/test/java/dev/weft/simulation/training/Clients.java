@@ -8,6 +8,7 @@ import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.lease.LeaseRecord;
 import dev.weft.training.job.records.TrainRequest;
@@ -198,7 +199,7 @@ final class Clients {
                     .scan(LeaseRecord.PREFIX)
                     .containsAll(pinLeases(pin.snapshot(), statements.gateway()));
             world.check(
-                    !e.lost()
+                    e.reason() == StoreException.Reason.UNREACHABLE
                             || pinLapsed
                             || referee.isAnyDestroyed(List.of(e.file().toString())),
                     "Promise 2: a pinned version lost a file: %s",
