@@ -71,8 +71,8 @@ SELECT (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'boun
 DROP MODEL bounded;
 DROP MODEL trending;
 
--- The initial weights can be chosen. He's have twice the variance of those that the last layer gets by default.
-CREATE MODEL usual WITH (label = 'late', hidden = ARRAY[2000]) AS SELECT * FROM flights;
+-- The initial weights can be chosen. He's have twice the variance of those that the last layer gets by default, at the base width.
+CREATE MODEL usual WITH (label = 'late', hidden = ARRAY[2000], base_width = 2000) AS SELECT * FROM flights;
 CREATE MODEL chosen WITH (label = 'late', hidden = ARRAY[2000], initial_weights = 'he') AS SELECT * FROM flights;
 -- quiet
 TRAIN MODEL usual TO VERSION 0;

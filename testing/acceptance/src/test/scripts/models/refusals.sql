@@ -30,7 +30,7 @@ CREATE MODEL refused WITH (label = 'above', hidden_units = ARRAY[4]) AS SELECT *
 CREATE MODEL refused WITH (label = 'above', hidden = ARRAY[4, 0]) AS SELECT * FROM points;
 > ERROR: Option 'hidden' must be an array of positive whole numbers, such as ARRAY[256, 64]
 CREATE MODEL refused WITH (label = 'above', optimizer = 'lion') AS SELECT * FROM points;
-> ERROR: Option 'optimizer' must be one of 'sgd', 'momentum', 'adam', 'adamw'
+> ERROR: Option 'optimizer' must be one of 'auto', 'sgd', 'momentum', 'adam', 'adamw', 'muon'
 CREATE MODEL refused WITH (label = 'above', dropout = 1) AS SELECT * FROM points;
 > ERROR: Option 'dropout' must be at least 0 and below 1
 CREATE MODEL refused WITH (label = 'above', batch_size = 0) AS SELECT * FROM points;

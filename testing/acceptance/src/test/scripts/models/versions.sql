@@ -140,7 +140,7 @@ SELECT (SELECT count(*) FROM twin.versions JOIN expected USING (fingerprint, smo
 SELECT model, state, version, published_version, learning_rate, options['hidden'] AS hidden FROM system.models WHERE model IN ('twin', 'faster') ORDER BY 1;
 > model | state | version | published_version | learning_rate | hidden
 > faster | trained | 43 | 43 | 0.1 | ARRAY[8]
-> twin | trained | 43 | 43 | 0.001 | ARRAY[8]
+> twin | trained | 43 | 43 | 0.003 | ARRAY[8]
 
 DROP MODEL twin;
 DROP MODEL faster;

@@ -133,16 +133,14 @@ public record ModelOptions(
         int batchSize = values.count("batch_size", BATCH_SIZE_MAX).orElse(256);
         Task task = values.choice("task", Task.class).orElse(Task.CLASSIFICATION);
         boolean standardize = values.flag("standardize").orElse(true);
+        boolean minimizes = !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has);
         ModelOptions options = new ModelOptions(
                 values.text("label"),
                 values.text("id"),
                 task,
-                ownProgram ? Optional.empty() : Optional.of(network(values)),
-                !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has)
-                        ? Optional.of(OptimizerOptions.from(values))
-                        : Optional.empty(),
-                values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
-                        .orElse(0.001),
+                ownProgram ? Optional.empty() : Optional.of(network(values, batchSize)),
+                minimizes ? Optional.of(OptimizerOptions.from(values, batchSize)) : Optional.empty(),
+                OptimizerOptions.learningRate(values, minimizes),
                 batchSize,
                 values.integer("seed").orElse(0L),
                 // Weights make a rare class count for more. They are off because they need the user's own figures. Set
@@ -194,9 +192,9 @@ public record ModelOptions(
         }
     }
 
-    private static Network network(OptionValues values) {
+    private static Network network(OptionValues values, int batchSize) {
         List<Integer> hidden = values.widths("hidden").orElse(List.of(128));
-        Optimization optimization = OptimizerOptions.from(values);
+        Optimization optimization = OptimizerOptions.from(values, batchSize);
         return new Network(
                 hidden,
                 values.choice("activation", Activation.class).orElse(Activation.RELU),

@@ -10,21 +10,72 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
 import java.util.List;
 import java.util.Map;
 
-/** Reads and prints the options that {@code MINIMIZE} applies. */
+/**
+ * Reads and prints the options that {@code MINIMIZE} applies.
+ *
+ * <p>The optimizers {@code 'auto'} and {@code 'muon'} bring <em>the recipe</em>: defaults for the rate, its schedule, the base width and the
+ * average that were chosen together, in journal/recipe.md. The others have PyTorch's defaults, and nothing more.
+ */
 final class OptimizerOptions {
     static final List<String> ALTERABLE =
             List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
-    static final List<String> NAMES = OptionValues.concat(List.of("optimizer", "provisional_update"), ALTERABLE);
+    static final List<String> NAMES = OptionValues.concat(
+            List.of("optimizer", "provisional_update", "base_width", "average_iterations", "muon_tile"), ALTERABLE);
 
     /** AdamW's default decay, which is PyTorch's. Without a decay, AdamW would be Adam. */
     private static final double ADAMW_DECAY = 0.01;
     /** The default of {@code decay_to}. With 0, a model that is trained every night would stop learning without a word. */
     private static final double DECAY_TO = 0.1;
 
+    private static final double PLAIN_RATE = 0.001;
+    private static final double RECIPE_RATE = 0.003;
+    private static final RateSchedule RECIPE_SCHEDULE = new RateSchedule(10, 1000, DecayShape.ROOT, DECAY_TO);
+    private static final int RECIPE_BASE_WIDTH = 128;
+    private static final int RECIPE_AVERAGE = 1000;
+    /** Muon costs the same whatever the batch. With fewer rows than this, it costs more time than it saves. */
+    private static final int MUON_BATCH_MIN = 256;
+    /** Tiles of twice the side save about a tenth of the steps, and from this batch on they cost less than that. */
+    private static final int LARGE_TILE_BATCH_MIN = 2048;
+
+    /** The values of the option {@code optimizer}. A model keeps the one that AUTO chose for it. */
+    private enum Choice {
+        AUTO,
+        SGD,
+        MOMENTUM,
+        ADAM,
+        ADAMW,
+        MUON;
+
+        /** A rate means something only for an optimizer, and a rate that comes alone is Adam's. */
+        static Choice in(OptionValues values) {
+            return values.choice("optimizer", Choice.class).orElse(values.has("learning_rate") ? ADAM : AUTO);
+        }
+
+        boolean bringsRecipe() {
+            return this == AUTO || this == MUON;
+        }
+
+        Optimizer optimizer(int batchSize) {
+            return this != AUTO
+                    ? Optimizer.valueOf(name())
+                    : batchSize < MUON_BATCH_MIN ? Optimizer.ADAM : Optimizer.MUON;
+        }
+    }
+
     private OptimizerOptions() {}
 
-    static Optimization from(OptionValues values) {
-        Optimizer optimizer = values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM);
+    static double learningRate(OptionValues values, boolean minimizes) {
+        return values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
+                .orElse(minimizes && Choice.in(values).bringsRecipe() ? RECIPE_RATE : PLAIN_RATE);
+    }
+
+    static Optimization from(OptionValues values, int batchSize) {
+        boolean recipe = Choice.in(values).bringsRecipe();
+        Optimizer optimizer = Choice.in(values).optimizer(batchSize);
+        int baseWidth = whole(values, "base_width", recipe ? RECIPE_BASE_WIDTH : 0);
+        if (baseWidth > 0 && (optimizer == Optimizer.SGD || optimizer == Optimizer.MOMENTUM)) {
+            throw invalid("Option 'base_width' needs the optimizer 'adam', 'adamw' or 'muon'");
+        }
         return new Optimization(
                 optimizer,
                 // Weight decay counters overfitting. It is off, except with AdamW, because the right amount depends on
@@ -38,21 +89,37 @@ final class OptimizerOptions {
                 // journal/derived-gradients.md.
                 values.number("clip_norm", norm -> norm >= 0, "a positive number, or 0 for no clipping")
                         .orElse(0.0),
-                schedule(values),
+                schedule(values, recipe ? RECIPE_SCHEDULE : RateSchedule.CONSTANT),
                 // This lets nodes work on two batches at once. In the simulator it was about 1.05 times as fast on
                 // nodes of one core, 1.13 times on 100 nodes of four, and 1.21 to 1.25 times on 400 of four. It is off
                 // because at Adam's best rate two seeds of three needed over 1.25 times the steps. Turn it on for a
                 // hundred nodes or more, with SGD or a moderate rate. See journal/provisional-update.md.
-                values.flag("provisional_update").orElse(false));
+                values.flag("provisional_update").orElse(false),
+                baseWidth,
+                whole(values, "average_iterations", recipe ? RECIPE_AVERAGE : 0),
+                tile(values, optimizer, batchSize));
     }
 
-    private static RateSchedule schedule(OptionValues values) {
-        // A warm-up steadies the first iterations, and a decay lowers the rate later. Both are off because their
-        // lengths depend on the job's. Add a warm-up when the loss jumps about or becomes NaN, and a decay when you
+    private static int tile(OptionValues values, Optimizer optimizer, int batchSize) {
+        if (optimizer != Optimizer.MUON && values.has("muon_tile")) {
+            throw invalid("Option 'muon_tile' needs optimizer = 'muon'");
+        }
+        return values.number("muon_tile", side -> side == 32 || side == 64 || side == 128, "32, 64 or 128")
+                .map(Double::intValue)
+                .orElse(
+                        optimizer != Optimizer.MUON
+                                ? 0
+                                : Optimization.TILE_DEFAULT * (batchSize < LARGE_TILE_BATCH_MIN ? 1 : 2));
+    }
+
+    private static RateSchedule schedule(OptionValues values, RateSchedule usual) {
+        // A warm-up steadies the first iterations, and a decay lowers the rate later. Without the recipe both are
+        // off, as in PyTorch. Add a warm-up when the loss jumps about or becomes NaN, and a decay when you
         // know for how many iterations the rate should fall. See docs/standard-network.md.
-        int warmup = iterations(values, "warmup_iterations");
-        int decay = iterations(values, "decay_iterations");
-        DecayShape shape = values.choice("decay_shape", DecayShape.class).orElse(DecayShape.COSINE);
+        int warmup = whole(values, "warmup_iterations", usual.warmupIterations());
+        int decay = whole(values, "decay_iterations", usual.decayIterations());
+        DecayShape shape = values.choice("decay_shape", DecayShape.class)
+                .orElse(values.has("decay_iterations") ? DecayShape.COSINE : usual.decayShape());
         double decayTo = values.number("decay_to", share -> share >= 0 && share <= 1, "a share from 0 to 1")
                 .orElse(DECAY_TO);
         if (!values.has("decay_iterations") && (values.has("decay_shape") || values.has("decay_to"))) {
@@ -63,13 +130,13 @@ final class OptimizerOptions {
                 : new RateSchedule(warmup, 0, RateSchedule.CONSTANT.decayShape(), RateSchedule.CONSTANT.decayTo());
     }
 
-    private static int iterations(OptionValues values, String name) {
+    private static int whole(OptionValues values, String name, int usual) {
         return values.number(name, count -> count >= 0 && count == (int) count, "a whole number of at least 0")
-                .orElse(0.0)
-                .intValue();
+                .map(Double::intValue)
+                .orElse(usual);
     }
 
-    /** Adds the optimizer's options, except those that are switched off. */
+    /** Adds the optimizer's options, except those that are switched off and would be so anyway. */
     static void addTo(Map<String, Object> values, Optimization options) {
         values.put("optimizer", nameOf(options.optimizer()));
         values.put("weight_decay", options.weightDecay());
@@ -79,12 +146,24 @@ final class OptimizerOptions {
         if (options.provisional()) {
             values.put("provisional_update", true);
         }
+        boolean muon = options.optimizer() == Optimizer.MUON;
+        if (muon) {
+            values.put("muon_tile", (long) options.tile());
+        }
+        if (muon || options.baseWidth() > 0) {
+            values.put("base_width", (long) options.baseWidth());
+        }
+        if (muon || options.averages()) {
+            values.put("average_iterations", (long) options.averageIterations());
+        }
         RateSchedule schedule = options.schedule();
-        if (schedule.warmupIterations() > 0) {
+        if (muon || schedule.warmupIterations() > 0) {
             values.put("warmup_iterations", (long) schedule.warmupIterations());
         }
-        if (schedule.decayIterations() > 0) {
+        if (muon || schedule.decayIterations() > 0) {
             values.put("decay_iterations", (long) schedule.decayIterations());
+        }
+        if (schedule.decayIterations() > 0) {
             values.put("decay_shape", nameOf(schedule.decayShape()));
             values.put("decay_to", schedule.decayTo());
         }
