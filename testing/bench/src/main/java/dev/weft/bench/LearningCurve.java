@@ -42,6 +42,9 @@ record LearningCurve(List<Check> checks) {
     public String toString() {
         return checks.stream()
                 .map(check -> String.format(Locale.ROOT, "%.0f: %.4f", check.steps, check.loss))
-                .collect(Collectors.joining(", "));
+                .collect(Collectors.joining(
+                        ", ",
+                        "",
+                        checks.isEmpty() ? "" : String.format(Locale.ROOT, ", in %.1f s", checks.getLast().seconds)));
     }
 }

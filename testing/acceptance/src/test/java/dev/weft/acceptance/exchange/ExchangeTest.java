@@ -35,7 +35,7 @@ final class ExchangeTest {
     private static final String FEATURES = "weight, colour, fragile, day, moment, signal, tags, prices";
     private static final String MIXED = """
             CREATE OR REPLACE MODEL %s WITH (label = 'kind', hidden = ARRAY[150, 33], activation = 'gelu', dropout = 0.1,
-                optimizer = 'muon', warmup_iterations = 0, learning_rate = 0.01, geometry = 'block = 32')
+                average_iterations = 10, learning_rate = 0.01, geometry = 'block = 32')
             AS SELECT %s, kind FROM things WHERE %s""";
 
     @TempDir
