@@ -7,12 +7,14 @@ and each was laid out afresh, so that nearly all tiles came over the network. A 
 
 ## Who decides
 
-A job now gives evidence, and follows the judge's verdicts. It doubts a node that misses a call or is blamed for a broken link, and accuses one that is up though its agent is silent, or that the inquest finds at fault.
+A job now gives evidence, and follows the judge's verdicts. It doubts a node that misses a call or is blamed for a broken link, and accuses one that the inquest finds at fault.
+A verdict takes the node from every job. So a node that failed for want of memory, or by an error that may be the model's, is only avoided by that job.
 
 Three things stayed with the job, since the judge cannot know them.
 
 - How long to wait for a node that is down depends on the unsaved work. A node that is down because it cannot be called, while its reports go on, gets no wait. We first gave it the usual one, and an old test rightly failed.
-- A standstill ends the attempt and blames nobody.
+- A standstill ends the attempt and blames nobody. So do ten seconds of silence from most agents, as after a long pause of the driver. A few silent ones end it too, and are accused.
+  We first only accused them, and waited for the verdict. But a job keeps the nodes that it cannot do without, and would have waited a minute for agents that were gone.
 - A link between two workers times out by itself, since no gateway sees it. That is evidence for the inquest.
 
 A sick node is left at the next commit, once the attempt without it has been planned. One that pauses or has a slow link would stretch that commit by its own factor, so it gets 4 s, or a tenth of the unsaved time.

@@ -79,7 +79,10 @@ final class Attempt {
         switch (event) {
             case DriverEvent.Reported(var report) -> hear(report, now, commands);
             case DriverEvent.NodesJoined(var _, var workers, long from) -> crew.add(workers, from - 1, now);
-            case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> lose(node, reason, now);
+            case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> {
+                inquest.excuse(node);
+                lose(node, reason, now);
+            }
             case DriverEvent.NodeStarting(var _, var node) -> crew.heard(node, now);
             case DriverEvent.CallUnanswered(var _, var node) ->
                 crew.missCall(node, now).ifPresent(commands::add);
@@ -130,9 +133,10 @@ final class Attempt {
         inquest.hear(node, new NodeFailure(reported.kind(), message, reported.blamed()), now);
     }
 
-    /** Gives up on a node that is down or has restarted, and on work that has stopped without a word. */
-    void watch(List<NodeProcessId> alive, long now, List<DriverCommand> commands) {
-        crew.watch(new HashSet<>(alive), now, commands);
+    /** Gives up on a node that is down, has restarted or no longer reports, and on work that has stopped without a word. */
+    void watch(List<NodeProcessId> alive, long now) {
+        crew.watch(new HashSet<>(alive), now);
+        crew.silent(patience::graceMillis, now).forEach(node -> lose(node, "has fallen silent", now));
         crew.firstDownFor(patience::graceMillis, now)
                 .ifPresent(worker -> fail(worker.name() + " is down or cut off", now));
         if (!isWaitingForSpool() && !isValidating() && patience.isExhausted(now)) {
@@ -224,6 +228,10 @@ final class Attempt {
         return culprits.size() > Math.max(1, crew.size() / 2)
                 ? List.of()
                 : culprits.stream().map(crew::worker).toList();
+    }
+
+    boolean isExcused(NodeProcessId culprit) {
+        return inquest.isExcused(culprit.id());
     }
 
     /** Whether it was given up because its nodes finished nothing for too long. */

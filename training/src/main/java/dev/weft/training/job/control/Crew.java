@@ -80,8 +80,7 @@ final class Crew {
         return node(id).seemsCutOff(now) ? Optional.of(new DriverCommand.Doubt(id)) : Optional.empty();
     }
 
-    /** Notes who is up, and accuses those whose heartbeats go on while their agents say nothing. */
-    void watch(Set<NodeProcessId> alive, long now, List<DriverCommand> commands) {
+    void watch(Set<NodeProcessId> alive, long now) {
         for (Node node : nodes.values()) {
             if (!alive.contains(node.worker)) {
                 node.cutOff = down.add(node.worker.id()) ? node.seemsCutOff(now) : node.cutOff;
@@ -91,10 +90,17 @@ final class Crew {
             if (down.remove(node.worker.id())) {
                 // The judge knows of that silence already.
                 node.heardAt = now;
-            } else if (now - node.heardAt > SILENCE_MILLIS) {
-                commands.add(new DriverCommand.Accuse(node.worker.id(), "it stopped reporting on its share"));
             }
         }
+    }
+
+    /** The nodes whose heartbeats go on while their agents say nothing. */
+    List<String> silent(LongUnaryOperator grace, long now) {
+        return nodes.values().stream()
+                .filter(node -> now - node.heardAt > SILENCE_MILLIS + grace.applyAsLong(node.heardAt) / 2)
+                .map(node -> node.worker.id())
+                .filter(id -> !down.contains(id))
+                .toList();
     }
 
     /** @param grace for how long to wait for a node, given when it was last up */

@@ -25,6 +25,7 @@ final class Inquest {
     private final SequencedMap<String, String> blames = new LinkedHashMap<>();
 
     private final Set<String> witnesses = new HashSet<>();
+    private final Set<String> excused = new HashSet<>();
     private Optional<NodeFailure> cause = Optional.empty();
     private long openedAt;
 
@@ -40,8 +41,20 @@ final class Inquest {
 
     void hear(String witness, NodeFailure failure, long now) {
         witnesses.add(witness);
+        if (failure.kind() != Kind.CLUSTER || failure.blamed().isEmpty()) {
+            excuse(witness);
+        }
         failure.blamed().ifPresent(blamed -> blames.putIfAbsent(witness, blamed));
         open(failure, now);
+    }
+
+    /** Notes that a node fails for a reason that may well lie in this job, and that says nothing of its health. */
+    void excuse(String node) {
+        excused.add(node);
+    }
+
+    boolean isExcused(String node) {
+        return excused.contains(node);
     }
 
     Optional<NodeFailure> cause() {

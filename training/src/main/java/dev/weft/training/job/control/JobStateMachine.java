@@ -132,7 +132,7 @@ public final class JobStateMachine {
             if (now - tickedAt > PAUSE_MILLIS) {
                 attempt.forgiveSilence(now);
             }
-            attempt.watch(tick.alive(), now, commands);
+            attempt.watch(tick.alive(), now);
             roster.reconsider(attempt, now).ifPresent(commands::add);
         }
         tickedAt = now;
@@ -224,10 +224,13 @@ public final class JobStateMachine {
         }
         failures.record(now);
         standstillsInARow += attempt.stoodStill() ? 1 : 0;
-        breakdown
-                .culprits()
-                .forEach(
-                        worker -> roster.accuse(worker, breakdown.reason(), now).ifPresent(commands::add));
+        for (NodeProcessId culprit : breakdown.culprits()) {
+            if (attempt.isExcused(culprit)) {
+                roster.avoid(culprit, now);
+            } else {
+                roster.accuse(culprit, breakdown.reason(), now).ifPresent(commands::add);
+            }
+        }
         setback = Optional.of("Recovering: " + breakdown.reason());
         close(attempt, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
         if (breakdown.kind() == Kind.SPOOL) {

@@ -15,13 +15,15 @@ final class Roster {
     /** An accusation reaches the judge with a heartbeat. Until then the job takes it for proven. */
     private static final long VERDICT_MILLIS = 3_000;
 
+    private static final long AVOIDANCE_MILLIS = 20_000;
+
     /** A job with less time left than this takes in no node, since it would not win back the cost. */
     private static final long WORTH_A_NODE_MILLIS = 10_000;
 
     private static final long FIRST_LOOK_MILLIS = 30_000;
     private static final long LOOK_GAP_MILLIS_MAX = 300_000;
 
-    private final Map<NodeProcessId, Long> accusedAt = new HashMap<>();
+    private final Map<NodeProcessId, Long> avoidedUntil = new HashMap<>();
     private DriverEvent.Tick cluster = new DriverEvent.Tick(List.of(), Map.of());
     private boolean known;
 
@@ -40,7 +42,7 @@ final class Roster {
     void update(DriverEvent.Tick tick, long now) {
         cluster = tick;
         known = true;
-        accusedAt.values().removeIf(at -> now - at >= VERDICT_MILLIS);
+        avoidedUntil.values().removeIf(until -> now >= until);
     }
 
     boolean isKnown() {
@@ -55,9 +57,14 @@ final class Roster {
         consideredAt = now;
     }
 
+    /** Keeps this job off a node for a while. An accusation would take the node from all other jobs too. */
+    void avoid(NodeProcessId culprit, long now) {
+        avoidedUntil.put(culprit, now + AVOIDANCE_MILLIS);
+    }
+
     /** Returns the evidence against a culprit. There is none against a process that has ended, since it would hit its successor. */
     Optional<DriverCommand> accuse(NodeProcessId culprit, String deed, long now) {
-        accusedAt.put(culprit, now);
+        avoidedUntil.put(culprit, now + VERDICT_MILLIS);
         return cluster.alive().contains(culprit)
                 ? Optional.of(new DriverCommand.Accuse(culprit.id(), deed))
                 : Optional.empty();
@@ -107,7 +114,7 @@ final class Roster {
     /** All would wait for a node that is still compiling, so that is passed over, unless most are. */
     private List<NodeProcessId> trusted() {
         List<NodeProcessId> sound = cluster.alive().stream()
-                .filter(worker -> !accusedAt.containsKey(worker)
+                .filter(worker -> !avoidedUntil.containsKey(worker)
                         && verdict(worker).without(Ailment.STARTING).isFitFor(Duty.TRAINING))
                 .toList();
         List<NodeProcessId> warm = sound.stream()

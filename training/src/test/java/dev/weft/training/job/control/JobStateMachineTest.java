@@ -358,6 +358,28 @@ final class JobStateMachineTest {
     }
 
     @Test
+    void whenAllAgentsHaveGivenUpNoNodeIsAccused() {
+        World world = new World(3, ENDLESS);
+        world.runFor(2_000);
+        world.frozen.addAll(world.alive);
+        world.runFor(11_000);
+
+        assertThat(world.attempt).isEqualTo(2);
+        assertThat(world.accused).isEmpty();
+    }
+
+    @Test
+    void aNodeThatHasNoRoomForOneJobIsNotTakenFromTheOthers() {
+        World world = new World(3, ENDLESS);
+        world.runFor(2_000);
+        world.tell(new DriverEvent.NodeDroppedOut(1, "n2", "refuses its share of the job"));
+        world.runFor(10_000);
+
+        assertThat(world.crew).isEqualTo(world.alive.subList(0, 2));
+        assertThat(world.accused).isEmpty();
+    }
+
+    @Test
     void aLongFirstIterationIsNoStallWhileTheNodesWork() {
         World world = new World(3, ENDLESS);
         world.initializationMillis = 40_000;

@@ -48,6 +48,7 @@ final class World {
 
     final List<IterationLoss> writtenLosses = new ArrayList<>();
     final List<String> doubted = new ArrayList<>();
+    final Set<String> accused = new HashSet<>();
     final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
@@ -151,6 +152,7 @@ final class World {
     private Map<String, Verdict> verdicts() {
         judge.track(alive.stream().map(NodeProcessId::id).collect(Collectors.toSet()));
         Evidence evidence = new Evidence(List.of(), Map.of(), Map.copyOf(accusations));
+        accused.addAll(accusations.keySet());
         accusations.clear();
         alive.forEach(node -> judge.heard(node.id(), node.boot(), evidence));
         judge.tick(Duration.ofMillis(100));
