@@ -35,6 +35,7 @@ import dev.weft.training.job.CronRunner;
 import dev.weft.training.job.ThirdCopyService;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.widening.WideningService;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -109,6 +110,7 @@ final class Node implements AutoCloseable {
                 extensions));
         own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, engine)));
         own(new ThirdCopyService(cluster, store));
+        own(new WideningService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
         own(SteadyHeap.start());

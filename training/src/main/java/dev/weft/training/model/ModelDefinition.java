@@ -66,6 +66,15 @@ public record ModelDefinition(
                 altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform, evenTies);
     }
 
+    /** This definition with other options for its network or its optimizer, which the state of its versions may not suit. */
+    public ModelDefinition reshaped(Map<String, Object> changes) {
+        if (options.optimization().isEmpty()) {
+            refuseOptimizerOptions(changes);
+        }
+        ModelOptions changed = options.with(changes);
+        return new ModelDefinition(changed, source, changed.expansion().orElse(program), transform, evenTies);
+    }
+
     /** Whether the two differ only in options that leave the shape and the meaning of the state as they are. */
     boolean canBeAlteredTo(ModelDefinition other) {
         return options.fixedValues().equals(other.options.fixedValues())

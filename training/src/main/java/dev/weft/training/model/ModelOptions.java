@@ -246,10 +246,14 @@ public record ModelOptions(
         return values;
     }
 
-    public ModelOptions altered(Map<String, Object> changes) {
+    ModelOptions with(Map<String, Object> changes) {
         Map<String, Object> values = values();
         values.putAll(changes);
-        ModelOptions altered = from(values, network.isEmpty());
+        return from(values, network.isEmpty());
+    }
+
+    public ModelOptions altered(Map<String, Object> changes) {
+        ModelOptions altered = with(changes);
         for (String name : changes.keySet()) {
             if (!ALTERABLE.contains(name)) {
                 throw invalid("Option '%s' cannot be altered; these can: %s", name, String.join(", ", ALTERABLE));

@@ -54,9 +54,7 @@ public final class PartWriter implements AutoCloseable {
     /** Writes a tile. Its values are not needed once this returns. */
     public void add(Slot slot, Rect rect, Matrix values) {
         placed.add(new Placed(slot, rect, file.position() + staged));
-        long key = Hashing.farmHashFingerprint64()
-                .hashString(slot.toString(), UTF_8)
-                .asLong();
+
         List<Span> columns = block.columns(rect, rect);
         for (Span band : block.bands(rect, rect)) {
             for (Span cols : columns) {
@@ -69,10 +67,18 @@ public final class PartWriter implements AutoCloseable {
                 if (!Folds.allFinite(copy)) {
                     throw new NotFiniteException(slot);
                 }
-                fingerprint += Fingerprint.of(copy, key, band.from(), cols.from());
+                fingerprint += fingerprintOf(slot, stored, copy);
                 staged += stored.bytes();
             }
         }
+    }
+
+    /** What a rectangle of a slot adds to a version's fingerprint. */
+    public static long fingerprintOf(Slot slot, Rect rect, Matrix values) {
+        long key = Hashing.farmHashFingerprint64()
+                .hashString(slot.toString(), UTF_8)
+                .asLong();
+        return Fingerprint.of(values, key, rect.rows().from(), rect.cols().from());
     }
 
     /** Ends the file, and returns once every copy is synced. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param trend empty without a holdout, and until the first check
  * @param smoothedLoss a running average of the batches' losses up to here
  * @param heldOut empty until its job has drawn held-out rows
- * @param origin present if no iteration made it, because it was restored or cloned
+ * @param origin present if no iteration made it, because it was restored, cloned, widened or taken from a trial
  * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
  */
 public record Version(
@@ -54,7 +54,23 @@ public record Version(
     public record HeldOut(FileRef rows, Optional<Float> loss) {}
 
     /** The version whose content this one has. */
-    public record Origin(String model, long version) {}
+    public record Origin(String model, long version, Kind kind) {
+        public enum Kind {
+            /** It was restored or cloned. */
+            COPIED,
+            WIDENED,
+            /** The version is that of a search's best trial, and so was never the model's. */
+            TRIAL
+        }
+
+        public Origin {
+            kind = Objects.requireNonNullElse(kind, Kind.COPIED);
+        }
+
+        public Origin(String model, long version) {
+            this(model, version, Kind.COPIED);
+        }
+    }
 
     public Version {
         standing = Objects.requireNonNullElse(standing, Standing.NONE);
@@ -111,6 +127,12 @@ public record Version(
                 loss,
                 job,
                 manifest.ref());
+    }
+
+    /** The version of the named model that this one was made from in the given way. */
+    public Optional<Long> madeFrom(String model, Origin.Kind kind) {
+        return origin.filter(known -> known.kind == kind && known.model.equals(model))
+                .map(Origin::version);
     }
 
     public Optional<Float> heldOutLoss() {
@@ -176,13 +198,22 @@ public record Version(
     }
 
     /** A new version with this one's content. It has made no checks of its own, so it has no trend. */
-    public Version copiedAs(long newNumber, long newJob, String fromModel) {
+    public Version copiedAs(long newNumber, long newJob, String fromModel, Origin.Kind kind) {
         return changed(copy -> {
             copy.number = newNumber;
             copy.job = newJob;
             copy.trend = Optional.empty();
-            copy.origin = Optional.of(new Origin(fromModel, number));
+            copy.origin = Optional.of(new Origin(fromModel, number, kind));
             copy.endsJob = true;
+        });
+    }
+
+    /** This record, for a state that has more elements. */
+    public Version enlargedBy(long addedFingerprint, long addedBytes) {
+        return changed(copy -> {
+            copy.fingerprint =
+                    HexFormat.of().toHexDigits(HexFormat.fromHexDigitsToLong(fingerprint) + addedFingerprint);
+            copy.bytes += addedBytes;
         });
     }
 
@@ -202,9 +233,9 @@ public record Version(
         return new Version(
                 copy.number,
                 copy.committedAt,
-                fingerprint,
+                copy.fingerprint,
                 copy.minCopies,
-                bytes,
+                copy.bytes,
                 loss,
                 copy.job,
                 copy.manifest,
@@ -216,11 +247,13 @@ public record Version(
                 copy.standing);
     }
 
-    /** The fields in which a copy of this record may differ. It has the same content, so the others are not here. */
+    /** The fields in which a copy of this record may differ.  */
     private final class Copy {
         long number = number();
         Instant committedAt = committedAt();
+        String fingerprint = fingerprint();
         int minCopies = minCopies();
+        long bytes = bytes();
         long job = job();
         FileRef manifest = manifest();
         Optional<HoldoutTrend> trend = trend();

@@ -39,7 +39,7 @@ public record NetworkDesign(
     }
 
     /** Whether a hidden layer's output is normalised. In a residual network only the stream is. */
-    boolean normalizes(int layer) {
+    public boolean normalizes(int layer) {
         return normalization != Normalization.NONE && (blockLayers == 0 || (layer - 1) % blockLayers == 0);
     }
 }

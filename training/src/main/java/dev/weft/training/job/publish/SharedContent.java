@@ -18,6 +18,7 @@ import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.VersionPart;
 import dev.weft.training.version.Versions;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /** Makes the records of new versions that share their blocks with old ones. The caller keeps the old ones pinned. */
-record SharedContent(Store store) {
+public record SharedContent(Store store) {
     private static final CopyPlacement MANIFEST =
             new CopyPlacement(Version.SAFE_COPIES, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
 
@@ -60,20 +61,54 @@ record SharedContent(Store store) {
                     "Version %d cannot be restored: as version %d it would predict otherwise, since the program's PREDICT depends on the iteration; CLONE keeps its number",
                     original.number(), number);
         }
-        StoredFile manifest = store.writeManifest(
-                lease,
-                MANIFEST,
-                content.withHistory(latestHistory(snapshot, model, lease)).toManifest());
-        int copies =
-                Math.min(original.minCopies(), Set.copyOf(manifest.machines()).size());
-        return original.copiedAs(number, job, model.name()).withFiles(manifest.ref(), copies);
+        return recorded(
+                original.copiedAs(number, job, model.name(), Version.Origin.Kind.COPIED),
+                content.withHistory(latestHistory(snapshot, model, lease)),
+                original.minCopies(),
+                lease);
+    }
+
+    /**
+     * The next version of a model, with new files of tiles that hold all of the latest version's elements, and more. It shares the keyed tables.
+     *
+     * @param model as it is defined for the new version
+     */
+    public Version widened(
+            Snapshot snapshot,
+            Model model,
+            Version latest,
+            List<VersionPart> parts,
+            long addedFingerprint,
+            Lease lease) {
+        long number = numberOfRestored(snapshot, model, latest);
+        VersionManifest narrow = VersionManifest.read(store, latest.manifest());
+        VersionManifest wide = VersionManifest.of(VersionPart.tilesOf(parts), narrow.shards(), narrow.history());
+        CoverageCheck.check(model.program().step(number), wide.tiles());
+        int copies = parts.stream().mapToInt(VersionPart::minCopies).reduce(latest.minCopies(), Math::min);
+        return recorded(
+                latest.copiedAs(number, Version.NO_JOB, model.name(), Version.Origin.Kind.WIDENED)
+                        .enlargedBy(addedFingerprint, bytesOfTiles(wide) - bytesOfTiles(narrow)),
+                wide,
+                copies,
+                lease);
+    }
+
+    private static long bytesOfTiles(VersionManifest content) {
+        return content.tiles().stream().mapToLong(tile -> tile.rect().bytes()).sum();
+    }
+
+    private Version recorded(Version version, VersionManifest content, int copiesOfState, Lease lease) {
+        StoredFile manifest = store.writeManifest(lease, MANIFEST, content.toManifest());
+        return version.withFiles(
+                manifest.ref(),
+                Math.min(copiesOfState, Set.copyOf(manifest.machines()).size()));
     }
 
     /**
      * Refuses unless each file is on two machines, as a new version's must be. A disk may have been lost since the old
      * version was committed.
      */
-    void requireTwoCopies(Version original) {
+    public void requireTwoCopies(Version original) {
         DamageProbe.whatIsLost(original, store).ifPresent(loss -> {
             throw new ModelException(ModelException.Reason.LOST, loss);
         });

@@ -96,8 +96,7 @@ public record Job(
     public Optional<Long> restoredFrom() {
         return ending.flatMap(Ending::version)
                 .filter(this::hasMade)
-                .flatMap(Version::origin)
-                .map(Version.Origin::version);
+                .flatMap(last -> last.madeFrom(terms.model, Version.Origin.Kind.COPIED));
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
@@ -41,10 +42,7 @@ public final class ModelChanges {
      */
     public static Transaction.Builder startFrom(Snapshot snapshot, Model seen, TrainingRecipe recipe, Version version) {
         checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
-        if (!Models.get(snapshot, seen.name()).equals(seen)) {
-            throw new ModelException(
-                    ModelException.Reason.BUSY, "Model '%s' was changed meanwhile; try again".formatted(seen.name()));
-        }
+        requireAsSeen(snapshot, seen);
         requireUntrained(snapshot, seen);
         Transaction.Builder transaction =
                 Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);
@@ -78,6 +76,37 @@ public final class ModelChanges {
                 .publish(version.number())
                 .apply();
         return Models.put(transaction, next);
+    }
+
+    /**
+     * Gives a model another definition, and a next version that suits it and predicts as the latest does. That is published if the
+     * latest is. The caller must have heard from a majority of this snapshot's members since the version's files were synced.
+     *
+     * @param recipe defines the new version, and follows the one that it was made from
+     */
+    public static Transaction.Builder redefine(
+            Snapshot snapshot, Model seen, Model next, TrainingRecipe recipe, Version version) {
+        checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
+        requireAsSeen(snapshot, seen);
+        Transaction.Builder transaction =
+                Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);
+        if (Versions.latestNumber(snapshot, seen) != recipe.after()) {
+            throw new ModelException(
+                    ModelException.Reason.BUSY,
+                    "Model '%s' got another version meanwhile; nothing was changed".formatted(seen.name()));
+        }
+        var edit = new VersionEdit(transaction, next).append(recipe, version);
+        if (Tags.of(snapshot, seen).published().equals(Optional.of(recipe.after())) && !version.isUntrained()) {
+            edit.publish(version.number());
+        }
+        return Models.put(edit.apply(), next);
+    }
+
+    private static void requireAsSeen(Snapshot snapshot, Model seen) {
+        if (!Models.get(snapshot, seen.name()).equals(seen)) {
+            throw new ModelException(
+                    ModelException.Reason.BUSY, "Model '%s' was changed meanwhile; try again".formatted(seen.name()));
+        }
     }
 
     /**

@@ -396,7 +396,7 @@ final class JobsTest {
                         MODEL,
                         Versions.recipeOf(now(), MODEL, latest),
                         latest.number(),
-                        latest.copiedAs(latest.number() + 1, Version.NO_JOB, MODEL.name()))
+                        latest.copiedAs(latest.number() + 1, Version.NO_JOB, MODEL.name(), Version.Origin.Kind.COPIED))
                 .build();
     }
 

@@ -3,6 +3,7 @@ package dev.weft.sql.models.statement;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
@@ -32,12 +33,14 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.fit.NumericLabels;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelException;
+import dev.weft.training.model.ModelOptions;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
@@ -45,6 +48,7 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
+import dev.weft.training.widening.Widener;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -69,13 +73,23 @@ final class DefiningStatements {
     private final Catalog catalog;
     private final Store store;
     private final VersionCommands versions;
+    private final Widener widener;
+    private final ClusterPlanner planner;
     private final Feeds feeds;
     private final Access access;
     private final PlanningLimits limits;
     private volatile InternalQueries queries;
     private volatile RowExpressions expressions;
 
-    DefiningStatements(ClusterNode cluster, Store store, Feeds feeds, Access access, PlanningLimits limits) {
+    DefiningStatements(
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            ClusterPlanner planner,
+            Access access,
+            PlanningLimits limits) {
+        this.widener = new Widener(cluster, store);
+        this.planner = planner;
         this.limits = limits;
         this.access = access;
         this.catalog = cluster.catalog();
@@ -337,13 +351,39 @@ final class DefiningStatements {
 
     List<List<Object>> alter(ModelStatement.AlterModel alter, Context context) {
         ModelRef checked = ModelGuard.checked(alter.model(), context);
+        Model seen = checked.get(context.scope().snapshot());
+        Model wanted = limits.plan(context.session().getUser(), () -> altered(seen, alter.options()));
+        if (!hiddenOf(wanted).equals(hiddenOf(seen))
+                && Versions.latest(context.scope().snapshot(), seen).isPresent()) {
+            planner.checkTrainable(wanted, 0);
+            widener.widen(seen, wanted);
+            return List.of();
+        }
         catalog.update(snapshot -> {
             Model model = checked.get(snapshot);
-            Model altered = model.withDefinition(model.definition().altered(alter.options()));
-            bind(altered, Optional.empty());
+            Model altered = altered(model, alter.options());
+            if (!hiddenOf(altered).equals(hiddenOf(model))
+                    && Versions.latest(snapshot, model).isPresent()) {
+                throw new ModelException(
+                        ModelException.Reason.BUSY,
+                        "Model '%s' was changed just now; try again".formatted(model.name()));
+            }
             return ModelChanges.alter(snapshot, altered).build();
         });
         return List.of();
+    }
+
+    private static Model altered(Model model, Map<String, Object> changes) {
+        ModelDefinition definition =
+                model.definition().altered(Maps.filterKeys(changes, name -> !name.equals("hidden")));
+        Model reshaped = model.withDefinition(definition.reshaped(Maps.filterKeys(changes, "hidden"::equals)));
+        Model altered = hiddenOf(reshaped).equals(hiddenOf(model)) ? model.withDefinition(definition) : reshaped;
+        bind(altered, Optional.empty());
+        return altered;
+    }
+
+    private static Optional<List<Integer>> hiddenOf(Model model) {
+        return model.options().network().map(ModelOptions.Network::hidden);
     }
 
     List<List<Object>> drop(ModelStatement.DropModel drop, Context context) {

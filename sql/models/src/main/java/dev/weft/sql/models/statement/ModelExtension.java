@@ -13,6 +13,7 @@ import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.catalog.WeftError;
@@ -63,7 +64,7 @@ public final class ModelExtension implements Extension {
             ClusterNode cluster, Store store, Feeds feeds, TrainingService trainingService, Access access) {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
-        this.defining = new DefiningStatements(cluster, store, feeds, access, limits);
+        this.defining = new DefiningStatements(cluster, store, feeds, trainingService.layouts(), access, limits);
         this.trainingStatements = new TrainingStatements(trainingService, limits, guard);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);

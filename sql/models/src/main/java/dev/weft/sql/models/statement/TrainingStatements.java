@@ -165,9 +165,7 @@ final class TrainingStatements {
                 ending.map(Job.Ending::published).orElse(null),
                 ending.flatMap(Job.Ending::unpublishedBecause).orElse(null),
                 version.map(Version::stoppedEarly).orElse(null),
-                version.flatMap(Version::origin)
-                        .filter(origin -> origin.model().equals(model))
-                        .map(Version.Origin::version)
+                version.flatMap(last -> last.madeFrom(model, Version.Origin.Kind.COPIED))
                         .orElse(null));
         return SourceCounts.after(row, job, _ -> seesSource);
     }

@@ -69,7 +69,8 @@ public final class ModelTables implements TableProvider {
             new ColumnMetadata("tags", new ArrayType(VARCHAR)),
             new ColumnMetadata("ends_job", BOOLEAN),
             new ColumnMetadata("restored_from", BIGINT),
-            new ColumnMetadata("cloned_from", VARCHAR));
+            new ColumnMetadata("cloned_from", VARCHAR),
+            new ColumnMetadata("widened_from", BIGINT));
 
     private static final List<ColumnMetadata> INPUTS = List.of(
             new ColumnMetadata("position", BIGINT),
@@ -255,13 +256,13 @@ public final class ModelTables implements TableProvider {
                             version.smoothedLoss().orElse(null),
                             tags.on(version.number()),
                             version.endsJob(),
-                            version.origin()
-                                    .filter(origin -> origin.model().equals(model.name()))
-                                    .map(Version.Origin::version)
+                            version.madeFrom(model.name(), Version.Origin.Kind.COPIED)
                                     .orElse(null),
                             version.origin()
                                     .map(Version.Origin::model)
                                     .filter(name -> !name.equals(model.name()))
+                                    .orElse(null),
+                            version.madeFrom(model.name(), Version.Origin.Kind.WIDENED)
                                     .orElse(null));
                 })
                 .toList();
