@@ -8,6 +8,9 @@ public record Holdout(double share, long seed) {
      */
     private static final long SALT = 0x686F_6C64_6F75_74L;
 
+    /** The seed of every new model's split, so that models of the same rows are measured on the same ones. An encoding keeps its own. */
+    public static final long COMMON_SEED = 0;
+
     public boolean takes(long rowHash) {
         long mixed = RowHashes.combine(RowHashes.combine(SALT, seed), rowHash);
         return (mixed >>> 11) * 0x1p-53 < share;

@@ -17,6 +17,9 @@ public interface Feed extends AutoCloseable {
      */
     Spool spool(long from, long until);
 
+    /** Does the same for batches of another size. The rows come in the same order, so all sizes share the feed's spools. */
+    Spool spool(int batchSize, long from, long until);
+
     /** Forgets a spool that could not be read, so that the next request for its iterations makes another. */
     void discard(Spool spool);
 

@@ -26,7 +26,9 @@ import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Search;
 import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.job.records.Trial;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Provenance;
@@ -121,6 +123,20 @@ public final class TrainingService implements AutoCloseable {
 
     /** @param rider adds to the transaction that records the job */
     public Receipt submit(ModelRef wanted, TrainRequest asked, UnaryOperator<Transaction.Builder> rider) {
+        return submit(wanted, asked, UnaryOperator.identity(), rider);
+    }
+
+    /** Starts a job that searches among the trials. The request's extent is what the best of them gets, or the time for all. */
+    public Receipt search(Model model, TrainRequest asked, List<Trial> trials) {
+        return submit(
+                ModelRef.to(model),
+                asked,
+                job -> job.searching(Search.of(trials), job.recipe().orElseThrow()),
+                UnaryOperator.identity());
+    }
+
+    private Receipt submit(
+            ModelRef wanted, TrainRequest asked, UnaryOperator<Job> kind, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
             Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, asked);
@@ -136,12 +152,14 @@ public final class TrainingService implements AutoCloseable {
                                     .isPresent()
                             ? Transaction.on(snapshot).build()
                             : rider.apply(pin.guard(Provenance.add(
-                                            Jobs.submit(snapshot, Jobs.draft(snapshot, model, trainRequest, source)),
+                                            Jobs.submit(
+                                                    snapshot,
+                                                    kind.apply(Jobs.draft(snapshot, model, trainRequest, source))),
                                             model,
                                             List.of(feeds.readingOf(source)))))
                                     .build());
             return alreadyOrdered(decidedAt, model, trainRequest)
-                    .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, trainRequest, source)));
+                    .orElseGet(() -> new Accepted(kind.apply(Jobs.draft(decidedAt, model, trainRequest, source))));
         }
     }
 

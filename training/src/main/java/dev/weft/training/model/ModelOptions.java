@@ -102,7 +102,16 @@ public record ModelOptions(
             .distinct()
             .toList();
 
-    private static final int BATCH_SIZE_MAX = 1 << 20;
+    /** The options that a search can vary. None of them changes the rows, their order, their encoding or what the loss measures. */
+    public static final List<String> SEARCHABLE = concat(
+                    List.of("learning_rate", "batch_size", "embedding_size", "precision"),
+                    OF_THE_NETWORK,
+                    OptimizerOptions.NAMES)
+            .stream()
+            .filter(name -> !name.equals("quantile"))
+            .toList();
+
+    public static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
 
     /** The first release stored the optimizer and its decay only here, and had no design. */
@@ -307,7 +316,7 @@ public record ModelOptions(
     public Optional<Holdout> holdout() {
         return validation
                 .filter(checks -> checks.condition().isEmpty())
-                .map(checks -> new Holdout(checks.holdout(), seed));
+                .map(checks -> new Holdout(checks.holdout(), Holdout.COMMON_SEED));
     }
 
     public EncodingOptions encoding() {

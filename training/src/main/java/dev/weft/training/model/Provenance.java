@@ -13,6 +13,8 @@ import java.util.Set;
  * keys outlast its versions, so this record only grows, and ends with the model.
  */
 public record Provenance(Set<Reading> readings) {
+    public static final String PREFIX = "provenance/";
+
     private static final Provenance NONE = new Provenance(Set.of());
 
     public Provenance {
@@ -32,6 +34,6 @@ public record Provenance(Set<Reading> readings) {
     }
 
     public static String key(Model model) {
-        return "provenance/" + model.id() + "/";
+        return PREFIX + model.id() + "/";
     }
 }

@@ -23,6 +23,8 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld, Se
     /** The tag that production reads. It never names a lower version than it did before. */
     public static final String PUBLISHED = "published";
 
+    static final String PREFIX = "tags/";
+
     private static final int TAGS_MAX = 100;
     private static final int NAME_LENGTH_MAX = 128;
 
@@ -98,6 +100,6 @@ public record Tags(SortedMap<String, Long> versions, Optional<Long> withheld, Se
     }
 
     static String key(Model model) {
-        return "tags/" + model.id() + "/";
+        return PREFIX + model.id() + "/";
     }
 }

@@ -11,10 +11,13 @@ import dev.weft.training.model.Provenance;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Where a model's versions, and the recipes that made them, are in the catalog. */
 public final class Versions {
     public static final String PREFIX = "version/";
+    private static final String RECIPES = "recipe/";
+    private static final String HOLDS = "hold/";
 
     /** Keeps a version from being dropped. It is void once the lease has ended. */
     private record Hold(long version, String lease) {}
@@ -171,7 +174,14 @@ public final class Versions {
 
     /** Where a model's versions, recipes, tags and provenance are. */
     public static List<String> prefixes(Model model) {
-        return List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model), Provenance.key(model));
+        return prefixesUnder(model.id());
+    }
+
+    /** The same for the model of the given id, and for all whose ids go on from it after a slash. */
+    public static List<String> prefixesUnder(String id) {
+        return Stream.of(PREFIX, RECIPES, HOLDS, Tags.PREFIX, Provenance.PREFIX)
+                .map(kind -> kind + id + "/")
+                .toList();
     }
 
     private static String prefix(Model model) {
@@ -183,11 +193,11 @@ public final class Versions {
     }
 
     static String recipePrefix(Model model) {
-        return "recipe/" + model.id() + "/";
+        return RECIPES + model.id() + "/";
     }
 
     static String holdKey(Model model) {
-        return "hold/" + model.id() + "/";
+        return HOLDS + model.id() + "/";
     }
 
     public static String key(Model model, long number) {

@@ -7,6 +7,7 @@ import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -103,12 +104,44 @@ final class TrainingPromisesTest {
         }
     }
 
+    private int leader() {
+        return indexOf(sql.value("SELECT address FROM system.nodes WHERE leader"));
+    }
+
+    @Test
+    void aSearchAndAWideningUnderKills() {
+        String search =
+                "TRAIN MODEL %s FOR 200 ITERATIONS SEARCH (batch_size = ARRAY[50, 96], hidden = ARRAY[ARRAY[40], ARRAY[60]]) WITH (wait = %s)";
+        String trials =
+                "SELECT trial, state, holdout_loss, fingerprint FROM system.trials WHERE model = '%s' ORDER BY trial";
+        int leader = leader();
+        try (Sql client = cluster.connect((leader + 1) % cluster.gateways())) {
+            create(client, "shaken", "holdout = 0.2");
+            client.run(search.formatted("shaken", false));
+            Await.until(
+                    "a trial to run",
+                    () -> client.longValue("SELECT count(*) FROM system.trials WHERE state <> 'waiting'") > 0);
+            cluster.node(leader).kill();
+            awaitJob(client, "shaken", "over", job -> job.get("ended_at") != null);
+            heal();
+            client.execute("ALTER MODEL shaken SET (hidden = ARRAY[300])");
+            cluster.node(5).kill();
+            client.run("TRAIN MODEL shaken FOR 10 ITERATIONS");
+
+            create(client, "calm", "holdout = 0.2");
+            client.run(search.formatted("calm", true));
+            client.execute("ALTER MODEL calm SET (hidden = ARRAY[300])");
+            client.run("TRAIN MODEL calm FOR 10 ITERATIONS");
+            assertThat(client.rows(trials.formatted("shaken"))).isEqualTo(client.rows(trials.formatted("calm")));
+            assertThat(Bits.of(client, "shaken")).isEqualTo(Bits.of(client, "calm"));
+        } finally {
+            heal();
+        }
+    }
+
     @Test
     void aWorkerKilledAnotherPausedAndTheLeaderKilled() {
-        int leader = sql.column("SELECT address FROM system.nodes WHERE leader").stream()
-                .mapToInt(this::indexOf)
-                .findFirst()
-                .orElseThrow();
+        int leader = leader();
         try (Sql client = cluster.connect((leader + 1) % cluster.gateways())) {
             create(client, "battered", "geometry = 'block = 32', keep_versions = 1000");
             client.run(

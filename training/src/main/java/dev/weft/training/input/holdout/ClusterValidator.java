@@ -21,6 +21,7 @@ import dev.weft.store.UnreadableFileException;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SampleWeights;
@@ -146,7 +147,8 @@ public final class ClusterValidator implements Validator {
         // the source is at least about as large as it was when the model was created. The sample is the same either
         // way.
         double heldOutRows = encoding.rows() - encoding.trainingRows();
-        var unbounded = new SourceScan.Hold(encoding, options.seed(), count, Long.MAX_VALUE);
+        long seed = encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED);
+        var unbounded = new SourceScan.Hold(encoding, seed, count, Long.MAX_VALUE);
         List<FileRef> files = drawAmong(source, unbounded.amongLowest(FIRST_SCAN_SURPLUS * count / heldOutRows), lease)
                 .or(() -> drawAmong(source, unbounded, lease))
                 .orElseThrow();

@@ -30,6 +30,10 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         return new BatchShape(spec.batchSize(), ExampleFormat.of(spec.encoding()), weights);
     }
 
+    BatchShape ofSize(int rows) {
+        return new BatchShape(rows, examples, classWeights);
+    }
+
     /** The position of an iteration's first example in the endless order. */
     long start(long iteration) {
         return Math.multiplyExact(iteration - 1, batchSize);

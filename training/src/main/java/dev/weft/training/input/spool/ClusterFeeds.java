@@ -46,7 +46,7 @@ public final class ClusterFeeds implements Feeds {
 
     private final ClusterNode node;
     private final Store store;
-    private final Path scratch;
+    private final LoadedSegments segments;
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final SourceScanner scanner;
@@ -58,7 +58,7 @@ public final class ClusterFeeds implements Feeds {
         this.sourceEngine = sourceEngine;
         sizes = new SourceSizes(sourceEngine);
         try {
-            this.scratch = Files.createDirectories(scratch);
+            segments = new LoadedSegments(store, Files.createDirectories(scratch));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot create " + scratch, e);
         }
@@ -137,7 +137,7 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public BatchReader reader() {
-        return new SpoolReader(store, scratch);
+        return new SpoolReader(store, segments);
     }
 
     /**
@@ -158,7 +158,7 @@ public final class ClusterFeeds implements Feeds {
         }
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);
-                    SpoolReader reader = new SpoolReader(store, scratch)) {
+                    SpoolReader reader = new SpoolReader(store, segments)) {
                 reader.add(feed.spool(iteration, iteration));
                 List<Optional<String>> ids = new ArrayList<>();
                 reader.visit(

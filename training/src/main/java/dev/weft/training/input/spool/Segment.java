@@ -100,6 +100,15 @@ final class Segment implements AutoCloseable {
         return transfers;
     }
 
+    /** The same records for another reader, who may be in another pass. */
+    Segment sharedUntil(Runnable closed) {
+        return new Segment(closed, records, shuffle, sorted);
+    }
+
+    boolean isInMemory() {
+        return records.memory() instanceof RandomAccessBytes.InMemory;
+    }
+
     SpoolRecords records() {
         return records;
     }

@@ -46,7 +46,7 @@ final class SourceSampler {
     private final SourceSizes sizes;
     private final FeedSpec spec;
     private final SourceScan.Payload payload;
-    private final BatchShape shape;
+    private BatchShape shape;
 
     private long rows;
     private boolean rowsCounted;
@@ -80,7 +80,8 @@ final class SourceSampler {
      *
      * @param gatheredBytesMax see {@link SpoolLimits#gatheredBytesMax}
      */
-    SpoolIndex sample(long first, long iterations, long gatheredBytesMax, Lease lease) {
+    SpoolIndex sample(int batchSize, long first, long iterations, long gatheredBytesMax, Lease lease) {
+        shape = shape.ofSize(batchSize);
         Optional<SpoolIndex> index = Optional.empty();
         while (index.isEmpty()) {
             index = attempt(plan(first, iterations), first, gatheredBytesMax, lease);

@@ -53,6 +53,11 @@ record SpoolIndex(
         return store.writeManifest(lease, CopyPlacement.upTo(3), manifest).ref();
     }
 
+    /** The same rows, in batches of another size. */
+    SpoolIndex inBatchesOf(int batchSize) {
+        return new SpoolIndex(format, payload, shape.ofSize(batchSize), shuffle, window, rows, starts, pieces);
+    }
+
     /** The size of one copy of the spool. */
     long bytes() {
         return pieces.stream().mapToLong(piece -> piece.file().size()).sum();

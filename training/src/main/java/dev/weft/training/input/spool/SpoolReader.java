@@ -14,7 +14,6 @@ import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
-import java.nio.file.Path;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,14 +41,14 @@ final class SpoolReader implements BatchReader {
     }
 
     private final Store store;
-    private final Path scratch;
+    private final LoadedSegments loaded;
     private final Deque<Known> newestFirst = new ConcurrentLinkedDeque<>();
     private final SegmentCache segments = new SegmentCache();
     private final AtomicLong lookedAheadAt = new AtomicLong();
 
-    SpoolReader(Store store, Path scratch) {
+    SpoolReader(Store store, LoadedSegments loaded) {
         this.store = store;
-        this.scratch = scratch;
+        this.loaded = loaded;
     }
 
     @Override
@@ -210,7 +209,7 @@ final class SpoolReader implements BatchReader {
     }
 
     private Supplier<Segment> loader(SpoolIndex index, Stretch stretch) {
-        return () -> Segment.load(store, scratch, index, stretch.slot());
+        return () -> loaded.open(index, stretch.slot());
     }
 
     private Optional<Known> find(long iteration) {

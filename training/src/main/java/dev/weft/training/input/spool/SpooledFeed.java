@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
@@ -8,23 +9,29 @@ import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** A feed that gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
 final class SpooledFeed implements Feed {
     private static final Logger LOG = Logger.get(SpooledFeed.class);
 
+    /** The rows of one scan, and the index that has been written for each size of batch. */
+    private record Sample(SpoolIndex index, OpenLease lease, Map<Integer, Spool> byBatchSize) {}
+
     private final IntSupplier nodes;
     private final Store store;
     private final FeedSpec spec;
     private final SourceSampler sampler;
-    private final Map<Spool, OpenLease> leases = new HashMap<>();
+    private final List<Sample> samples = new ArrayList<>();
     private boolean closed;
     private volatile SamplingTally tally = SamplingTally.NONE;
 
@@ -37,54 +44,82 @@ final class SpooledFeed implements Feed {
 
     @Override
     public Spool spool(long from, long until) {
+        return spool(spec.batchSize(), from, until);
+    }
+
+    @Override
+    public Spool spool(int batchSize, long from, long until) {
         if (from < 1) {
             throw new IllegalArgumentException("Batches count from 1, not " + from);
         }
-        return find(from).orElseGet(() -> {
+        Sample sample = find(batchSize, from).orElseGet(() -> {
             synchronized (sampler) {
-                return find(from).orElseGet(() -> sample(from, until));
+                return find(batchSize, from).orElseGet(() -> sample(batchSize, from, until));
             }
         });
+        if (!sample.byBatchSize.containsKey(batchSize)) {
+            try {
+                sample.byBatchSize.putIfAbsent(batchSize, write(sample.index.inBatchesOf(batchSize), sample.lease));
+            } catch (ClusterException e) {
+                // The lease may have lapsed, and the rows with it.
+                if (!Thread.currentThread().isInterrupted()) {
+                    release(sample::equals);
+                }
+                throw e;
+            }
+        }
+        return sample.byBatchSize.get(batchSize);
     }
 
-    private Spool sample(long from, long until) {
+    private Spool write(SpoolIndex index, OpenLease lease) {
+        return new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
+    }
+
+    private Sample sample(int batchSize, long from, long until) {
         long started = System.nanoTime();
         OpenLease lease = store.openScratchLease("Sampling from iteration " + from);
         try {
             var limits = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt());
-            SpoolIndex index =
-                    sampler.sample(from, iterations(from, until, limits), limits.gatheredBytesMax(), lease.lease());
-            Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
-            keep(spool, lease);
+            SpoolIndex index = sampler.sample(
+                    batchSize,
+                    from,
+                    iterations(batchSize, from, until, limits),
+                    limits.gatheredBytesMax(),
+                    lease.lease());
+            var sample = new Sample(index, lease, new ConcurrentHashMap<>(Map.of(batchSize, write(index, lease))));
+            keep(sample);
             long drawn = index.starts()[index.window().size()] - index.starts()[0];
             long nanos = System.nanoTime() - started;
             tally = tally.plus(new SamplingTally(1, drawn, index.bytes(), nanos / 1e9));
             LOG.info(
                     "Spooled %d of %d rows, as %d bytes on %d nodes, in %d ms",
                     drawn, index.rows(), index.bytes(), index.pieces().size(), nanos / 1_000_000);
-            return spool;
+            return sample;
         } catch (RuntimeException e) {
             lease.close();
             throw e;
         }
     }
 
-    private long iterations(long from, long until, SpoolLimits limits) {
+    private long iterations(int batchSize, long from, long until, SpoolLimits limits) {
         long rowsMax = limits.rowsMax(tally.spools() == 0);
-        return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));
+        return Math.max(1, Math.min(until - from + 1, rowsMax / batchSize));
     }
 
-    private synchronized Optional<Spool> find(long iteration) {
-        return leases.keySet().stream()
-                .filter(spool -> spool.covers(iteration))
-                .max(Comparator.comparingLong(Spool::lastIteration));
+    private synchronized Optional<Sample> find(int batchSize, long iteration) {
+        ToLongFunction<Sample> last =
+                sample -> sample.index.inBatchesOf(batchSize).lastIteration();
+        return samples.stream()
+                .filter(sample -> sample.index.inBatchesOf(batchSize).firstIteration() <= iteration
+                        && iteration <= last.applyAsLong(sample))
+                .max(Comparator.comparingLong(last));
     }
 
-    private synchronized void keep(Spool spool, OpenLease lease) {
+    private synchronized void keep(Sample sample) {
         if (closed) {
             throw new CancellationException("The feed is closed");
         }
-        leases.put(spool, lease);
+        samples.add(sample);
     }
 
     @Override
@@ -99,12 +134,12 @@ final class SpooledFeed implements Feed {
 
     @Override
     public void discard(Spool spool) {
-        release(spool::equals);
+        release(sample -> sample.byBatchSize.containsValue(spool));
     }
 
     @Override
     public void releaseBefore(long iteration) {
-        release(spool -> spool.lastIteration() < iteration);
+        release(sample -> sample.index.inBatchesOf(spec.batchSize()).lastIteration() < iteration);
     }
 
     @Override
@@ -113,10 +148,10 @@ final class SpooledFeed implements Feed {
         release(_ -> true);
     }
 
-    private synchronized void release(Predicate<Spool> unwanted) {
-        leases.keySet().stream()
-                .filter(unwanted)
-                .toList()
-                .forEach(spool -> leases.remove(spool).close());
+    private synchronized void release(Predicate<Sample> unwanted) {
+        for (Sample sample : samples.stream().filter(unwanted).toList()) {
+            samples.remove(sample);
+            sample.lease.close();
+        }
     }
 }

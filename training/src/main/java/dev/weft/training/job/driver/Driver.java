@@ -4,7 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.store.Store;
-import dev.weft.training.input.Feeds;
+import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
@@ -23,6 +23,7 @@ import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
@@ -68,7 +69,13 @@ final class Driver implements AutoCloseable {
     private volatile long attempt;
     private volatile boolean closed;
 
-    Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
+    Driver(
+            ClusterNode cluster,
+            Store store,
+            Function<FeedSpec, Feed> feeds,
+            Validator validator,
+            ClusterPlanner clusterPlanner,
+            Job job) {
         this.cluster = cluster;
         this.job = job;
         this.layoutController = new LayoutController(cluster, clusterPlanner, job);

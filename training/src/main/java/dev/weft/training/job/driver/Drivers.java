@@ -19,6 +19,7 @@ import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.search.SearchDriver;
 import dev.weft.training.scoring.Validator;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -67,6 +68,7 @@ public final class Drivers implements AutoCloseable {
     private final Validator validator;
     private final ClusterPlanner clusterPlanner;
     private final Map<Long, Driver> drivers = new ConcurrentHashMap<>();
+    private final Map<Long, SearchDriver> searches = new ConcurrentHashMap<>();
     private final Cache<Long, Measured> retired =
             CacheBuilder.newBuilder().maximumSize(RETIRED_MAX).build();
     private final Semaphore changes = new Semaphore(0);
@@ -133,6 +135,7 @@ public final class Drivers implements AutoCloseable {
     private Statuses localStatuses() {
         Map<Long, JobStatus> statuses = new HashMap<>();
         drivers.forEach((job, driver) -> statuses.put(job, driver.status()));
+        searches.forEach((job, search) -> statuses.put(job, search.status(statuses)));
         return new Statuses(statuses);
     }
 
@@ -158,12 +161,13 @@ public final class Drivers implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             drivers.values().forEach(Driver::close);
+            searches.values().forEach(SearchDriver::close);
         }
     }
 
     private void tick() {
         List<Job> active = cluster.catalog().isLeader()
-                ? Jobs.all(cluster.catalog().latest()).stream()
+                ? Jobs.withTrials(cluster.catalog().latest()).stream()
                         .filter(Job::isActive)
                         .toList()
                 : List.of();
@@ -173,6 +177,7 @@ public final class Drivers implements AutoCloseable {
                 drivers.remove(id).close();
             }
         });
+        driveSearches(active);
         if (active.isEmpty()) {
             return;
         }
@@ -186,6 +191,26 @@ public final class Drivers implements AutoCloseable {
             driver.handle(tick);
             driver.watchActivity();
         }
+    }
+
+    private void driveSearches(List<Job> active) {
+        searches.forEach((id, search) -> {
+            if (active.stream().noneMatch(job -> job.id() == id)) {
+                searches.remove(id);
+                search.close();
+            }
+        });
+        active.stream()
+                .filter(job -> job.search().isPresent())
+                .forEach(job -> searches.computeIfAbsent(
+                        job.id(), _ -> new SearchDriver(cluster, store, feeds, validator, clusterPlanner, job)));
+    }
+
+    private Driver driverOf(Job job) {
+        return job.trial()
+                .map(trial -> searches.get(trial.search()))
+                .map(search -> new Driver(cluster, store, search::feedOf, search.validator(), clusterPlanner, job))
+                .orElseGet(() -> new Driver(cluster, store, feeds::open, validator, clusterPlanner, job));
     }
 
     @Override

@@ -3,9 +3,9 @@ package dev.weft.training.job.driver;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
-import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
+import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
 import java.util.HashMap;
 import java.util.List;
@@ -13,15 +13,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A job's feeds, which outlast its attempts. It has more than one only if it has to restore an earlier job's version. */
 final class JobFeeds implements AutoCloseable {
-    private final Feeds feeds;
+    private final Function<FeedSpec, Feed> feeds;
     private final Store store;
     private final Map<Long, Feed> byStart = new HashMap<>();
     private boolean closed;
 
-    JobFeeds(Feeds feeds, Store store) {
+    JobFeeds(Function<FeedSpec, Feed> feeds, Store store) {
         this.feeds = feeds;
         this.store = store;
     }
@@ -36,7 +37,7 @@ final class JobFeeds implements AutoCloseable {
             if (closed) {
                 throw new CancellationException();
             }
-            return byStart.computeIfAbsent(recipe.after(), _ -> feeds.open(spec));
+            return byStart.computeIfAbsent(recipe.after(), _ -> feeds.apply(spec));
         }
     }
 

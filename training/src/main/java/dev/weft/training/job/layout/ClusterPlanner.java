@@ -231,6 +231,16 @@ public final class ClusterPlanner {
                 .toList();
     }
 
+    /** The nodes to try first. A job that asks for a number of nodes may take them from anywhere. */
+    private static List<NodeProcessId> preferred(
+            Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds) {
+        List<NodeProcessId> able = withoutLaggards(job, model, trusted, speeds);
+        return geometryOf(model, job.terms().nodes()).nodes()
+                        > job.shareOf(able).size()
+                ? able
+                : job.shareOf(able);
+    }
+
     /**
      * Leaves out the nodes that are far slower than the rest. Such a node adds little, and whatever ails it may get
      * worse. It is left as a spare, unless the user has asked for a number of nodes that the others do not make up.

@@ -50,17 +50,7 @@ public record SharedContent(Store store) {
         requireTwoCopies(original);
         long number = numberOfRestored(snapshot, model, original);
         VersionManifest content = VersionManifest.read(store, original.manifest());
-        try {
-            CoverageCheck.check(model.program().step(number), content.tiles());
-        } catch (IllegalStateException _) {
-            throw ModelException.invalid(
-                    "Version %d cannot be restored: the program's state has other tables by now", original.number());
-        }
-        if (!model.program().scoresAlike(original.number(), number)) {
-            throw ModelException.invalid(
-                    "Version %d cannot be restored: as version %d it would predict otherwise, since the program's PREDICT depends on the iteration; CLONE keeps its number",
-                    original.number(), number);
-        }
+        requireFitFor(number, model, original, content);
         return recorded(
                 original.copiedAs(number, job, model.name(), Version.Origin.Kind.COPIED),
                 content.withHistory(latestHistory(snapshot, model, lease)),
@@ -91,6 +81,40 @@ public record SharedContent(Store store) {
                 wide,
                 copies,
                 lease);
+    }
+
+    /**
+     * The next version of a model, with the content of a trial's. It keeps its number unless the model is beyond that, so that
+     * training goes on from it as it would have in the trial.
+     *
+     * @param model with the trial's options
+     */
+    public Version adopted(Snapshot snapshot, Model model, Version best, long job, Lease lease) {
+        requireTwoCopies(best);
+        long number = Math.max(best.number(), numberOfRestored(snapshot, model, best));
+        VersionManifest content = VersionManifest.read(store, best.manifest());
+        requireFitFor(number, model, best, content);
+        LossHistory history =
+                Versions.latestNumber(snapshot, model) > 0 ? latestHistory(snapshot, model, lease) : content.history();
+        return recorded(
+                best.copiedAs(number, job, model.name(), Version.Origin.Kind.TRIAL),
+                content.withHistory(history),
+                best.minCopies(),
+                lease);
+    }
+
+    private static void requireFitFor(long number, Model model, Version original, VersionManifest content) {
+        try {
+            CoverageCheck.check(model.program().step(number), content.tiles());
+        } catch (IllegalStateException _) {
+            throw ModelException.invalid(
+                    "Version %d cannot be restored: the program's state has other tables by now", original.number());
+        }
+        if (!model.program().scoresAlike(original.number(), number)) {
+            throw ModelException.invalid(
+                    "Version %d cannot be restored: as version %d it would predict otherwise, since the program's PREDICT depends on the iteration; CLONE keeps its number",
+                    original.number(), number);
+        }
     }
 
     private static long bytesOfTiles(VersionManifest content) {

@@ -1,15 +1,20 @@
 package dev.weft.training.job.records;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.FileRef;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A job's record in the catalog, from which any gateway can take it over.
@@ -17,6 +22,8 @@ import java.util.OptionalLong;
  * @param attempt only work of this attempt can be committed; the stored record calls it {@code epoch}
  * @param recipe until the job ends
  * @param counts of its source, from the commit of its first iteration
+ * @param search present if the job is one
+ * @param trial present if the job trains a trial of a search
  */
 public record Job(
         long id,
@@ -25,7 +32,9 @@ public record Job(
         boolean stopping,
         Optional<TrainingRecipe> recipe,
         Optional<Ending> ending,
-        Optional<RowCounts> counts) {
+        Optional<RowCounts> counts,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Search> search,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<TrialOf> trial) {
     /** Ended jobs stay in the catalog, so of a very wide source only the worst columns are kept. */
     private static final int COUNTS_CHARS_MAX = 4096;
 
@@ -60,6 +69,19 @@ public record Job(
             boolean published,
             Optional<String> unpublishedBecause) {}
 
+    /** Names a trial, and its place among those that run side by side. */
+    public record TrialOf(long search, int number, int place, int places) {}
+
+    /** The nodes that the job should keep to, if they will do. A trial leaves the rest to those that run beside it. */
+    public <T> List<T> shareOf(List<T> nodes) {
+        int shares = Math.min(nodes.size(), trial.map(TrialOf::places).orElse(1));
+        int place = trial.map(TrialOf::place).orElse(0);
+        return IntStream.range(0, nodes.size())
+                .filter(node -> node % shares == place % shares)
+                .mapToObj(nodes::get)
+                .toList();
+    }
+
     public boolean isActive() {
         return ending.isEmpty();
     }
@@ -82,8 +104,15 @@ public record Job(
         return Math.max(0, version - Math.max(0, terms.startVersion));
     }
 
-    /** How many iterations a job that has ended has committed. */
+    /** How many iterations a job that has ended has committed. For a search, those are its best trial's. */
     public long iterations() {
+        if (search.isPresent()) {
+            return search.get()
+                    .winner()
+                    .flatMap(Trial::best)
+                    .map(Trial.Score::version)
+                    .orElse(0L);
+        }
         long last = ending.orElseThrow().version().map(Version::number).orElse(0L);
         Optional<Long> lastCheck = restoredFrom()
                 .flatMap(_ -> ending.orElseThrow().version())
@@ -108,18 +137,41 @@ public record Job(
     }
 
     Job inNextAttempt(Snapshot snapshot) {
-        return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending, counts);
+        return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending, counts, search, trial);
+    }
+
+    public Job searching(Search state, TrainingRecipe ofTheResult) {
+        return new Job(
+                id, terms, attempt, stopping, Optional.of(ofTheResult), ending, counts, Optional.of(state), trial);
+    }
+
+    /** The files that its record keeps alive. */
+    List<String> roots() {
+        List<String> heldOut =
+                FileRef.names(search.flatMap(Search::heldOut).stream().toList());
+        return recipe.stream()
+                .flatMap(known -> Stream.concat(known.source().files().stream(), heldOut.stream()))
+                .toList();
     }
 
     Job askedToStop() {
-        return new Job(id, terms, attempt, true, recipe, ending, counts);
+        return new Job(id, terms, attempt, true, recipe, ending, counts, search, trial);
     }
 
     Job counted(RowCounts found) {
-        return new Job(id, terms, attempt, stopping, recipe, ending, Optional.of(found.shortenedTo(COUNTS_CHARS_MAX)));
+        return new Job(
+                id,
+                terms,
+                attempt,
+                stopping,
+                recipe,
+                ending,
+                Optional.of(found.shortenedTo(COUNTS_CHARS_MAX)),
+                search,
+                trial);
     }
 
     Job ended(Ending how) {
-        return new Job(id, terms, attempt, stopping, Optional.empty(), Optional.of(how), counts);
+        return new Job(id, terms, attempt, stopping, Optional.empty(), Optional.of(how), counts, search, trial);
     }
 }

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToIntFunction;
 
 /** How jobs begin, commit versions and end. */
 public final class Jobs {
@@ -35,8 +36,15 @@ public final class Jobs {
 
     private Jobs() {}
 
-    /** All recorded jobs, oldest first. */
+    /** All recorded jobs that users have ordered, oldest first. */
     public static List<Job> all(Snapshot snapshot) {
+        return withTrials(snapshot).stream()
+                .filter(job -> job.trial().isEmpty())
+                .toList();
+    }
+
+    /** Those, and the jobs that searches have started for their trials. */
+    public static List<Job> withTrials(Snapshot snapshot) {
         return snapshot.scan(PREFIX, Job.class);
     }
 
@@ -81,6 +89,8 @@ public final class Jobs {
                 false,
                 Optional.of(new TrainingRecipe(start, model, source)),
                 Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -101,13 +111,19 @@ public final class Jobs {
     /** Refuses a job if too many run, unless its user has none. Each job costs every node some threads and memory. */
     private static void requireRoom(Snapshot snapshot, String user) {
         List<Job> active = all(snapshot).stream().filter(Job::isActive).toList();
-        long own =
-                active.stream().filter(job -> job.terms().user().equals(user)).count();
-        if (own >= ACTIVE_JOBS_EACH_MAX || active.size() >= (own == 0 ? ACTIVE_JOBS_MAX : ACTIVE_JOBS_MAX / 2)) {
+        ToIntFunction<Job> jobsIn = job -> job.search()
+                .map(search -> Math.min(search.trials().size(), Search.PLACES))
+                .orElse(1);
+        int running = active.stream().mapToInt(jobsIn).sum();
+        int own = active.stream()
+                .filter(job -> job.terms().user().equals(user))
+                .mapToInt(jobsIn)
+                .sum();
+        if (own >= ACTIVE_JOBS_EACH_MAX || running >= (own == 0 ? ACTIVE_JOBS_MAX : ACTIVE_JOBS_MAX / 2)) {
             throw new ModelException(
                     Reason.BUSY,
                     "Too many jobs are running (%d, of which %d are yours); nothing was changed, and the statement can be retried"
-                            .formatted(active.size(), own));
+                            .formatted(running, own));
         }
     }
 
@@ -233,6 +249,7 @@ public final class Jobs {
                 edit.apply(),
                 job.ended(new Job.Ending(now, result.or(() -> latest), error, objection.isEmpty(), objection)));
 
+        job.search().ifPresent(_ -> Searches.clear(transaction, job));
         List<Job> ended =
                 all(snapshot).stream().filter(other -> !other.isActive()).toList();
         ended.stream()
@@ -255,14 +272,11 @@ public final class Jobs {
                         () -> new FencedException("Attempt %d of job %d is over".formatted(run.attempt(), run.job())));
     }
 
-    private static Transaction.Builder put(Transaction.Builder transaction, Job job) {
-        return transaction.put(
-                key(job.id()),
-                job,
-                job.recipe().map(recipe -> recipe.source().files()).orElse(List.of()));
+    static Transaction.Builder put(Transaction.Builder transaction, Job job) {
+        return transaction.put(key(job.id()), job, job.roots());
     }
 
-    private static String key(long id) {
+    static String key(long id) {
         return PREFIX + "%019d".formatted(id);
     }
 }

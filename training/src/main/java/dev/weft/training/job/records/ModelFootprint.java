@@ -19,6 +19,9 @@ public final class ModelFootprint {
     /** More than the record of one version takes, with its key. */
     static final int VERSION_BYTES = 800;
 
+    /** Most trials have only a first round, with a job, a best version and a last one. */
+    private static final int RECORDS_OF_A_TRIAL = 3;
+
     /** Every write that grows the catalog asks for these, and snapshots share a job's recipe until its record changes. */
     private static final LoadingCache<TrainingRecipe, Integer> RECIPE_BYTES = CacheBuilder.newBuilder()
             .weakKeys()
@@ -43,6 +46,10 @@ public final class ModelFootprint {
 
     private static long bytesToCome(Snapshot snapshot, Job job) {
         TrainingRecipe recipe = job.recipe().orElseThrow();
+        if (job.search().isPresent()) {
+            long trials = job.search().get().trials().size();
+            return (trials + 1) * RECORDS_OF_A_TRIAL * (RECIPE_BYTES.getUnchecked(recipe) + VERSION_BYTES);
+        }
         Model model = recipe.model();
         long places =
                 model.options().keepVersions() - Versions.all(snapshot, model).size();

@@ -2,8 +2,10 @@ package dev.weft.training.job.records;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.Version;
@@ -44,13 +46,19 @@ public final class PublishingMigration {
     }
 
     /**
-     * The held-out losses of formats 1 and 2 leave out the classes' weights. Where a model has those, its next check must not be
+     * The held-out losses of formats 1 and 2 leave out the classes' weights, and sample a condition's rows by the model's seed.
+     * Where either matters, the model's next check must not be
      * compared with the best so far, and so counts as the best whatever its loss.
      */
     public static void forgetNextBestLosses(Transaction.Builder change) {
         Snapshot snapshot = change.snapshot();
         Models.all(snapshot).stream()
-                .filter(model -> !model.options().classWeights().isEmpty())
+                .filter(model -> !model.options().classWeights().isEmpty()
+                        || (model.options().seed() != Holdout.COMMON_SEED
+                                && model.options()
+                                        .validation()
+                                        .flatMap(ValidationOptions::condition)
+                                        .isPresent()))
                 .flatMap(model -> Versions.all(snapshot, model).stream()
                         .filter(version -> version.trend()
                                 .filter(trend -> !trend.equals(trend.withoutBestLoss()))

@@ -22,7 +22,16 @@ final class DriverTest {
     void aDriverThatFailsHalfWayThroughAnEventMakesWayForANewOne() {
         var terms = new Job.Terms(
                 "m", 1, -1, OptionalLong.of(10), Optional.empty(), 0, 0, false, "ada", "query", Instant.EPOCH);
-        Job job = new Job(1, terms, 0, false, Optional.empty(), Optional.empty(), Optional.empty());
+        Job job = new Job(
+                1,
+                terms,
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
         var error = new OutOfMemoryError("Java heap space");
         List<NodeProcessId> unreadable = Lists.transform(List.of(1), _ -> {
             throw error;

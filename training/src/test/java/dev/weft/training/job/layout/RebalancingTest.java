@@ -368,7 +368,16 @@ final class RebalancingTest {
     private static Job jobOn(int nodes) {
         var terms = new Job.Terms(
                 "m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, false, "test", "q", Instant.EPOCH);
-        return new Job(1, terms, 1, false, Optional.empty(), Optional.empty(), Optional.empty());
+        return new Job(
+                1,
+                terms,
+                1,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     private AttemptLayout sit(Optional<AttemptLayout> previous) {

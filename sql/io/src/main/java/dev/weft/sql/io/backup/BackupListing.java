@@ -7,6 +7,7 @@ import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.store.FileRef;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Searches;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the catalog held at one moment, except for the records that describe the cluster itself. The records' roots lead
@@ -28,8 +30,20 @@ public record BackupListing(
      * The prefixes of the records that describe the cluster. Anything else is backed up, so that a new kind of record
      * is never forgotten.
      */
-    private static final List<String> OF_THE_CLUSTER = List.of(
-            "cluster/", "seat/", "member/", "away/", "store/", "job/", "hold/", "costs", "restore/", "committing/");
+    private static final List<String> OF_THE_CLUSTER = Stream.concat(
+                    Stream.of(
+                            "cluster/",
+                            "seat/",
+                            "member/",
+                            "away/",
+                            "store/",
+                            "job/",
+                            "hold/",
+                            "costs",
+                            "restore/",
+                            "committing/"),
+                    Searches.TRIAL_PREFIXES.stream())
+            .toList();
 
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()

@@ -12,7 +12,10 @@ import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.job.records.Trial;
+import dev.weft.training.job.search.SearchSpace;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.OptionValues;
@@ -44,7 +47,7 @@ final class TrainingStatements {
             new ColumnMetadata("stopped_early", BOOLEAN),
             new ColumnMetadata("restored_from", BIGINT)));
 
-    static final List<String> OPTIONS = List.of("commit_every", "nodes", "publish", "wait");
+    static final List<String> OPTIONS = List.of("commit_every", "nodes", "publish", "wait", "trials");
     private static final int NODES_MAX = 10_000;
 
     private final TrainingService trainingService;
@@ -60,8 +63,11 @@ final class TrainingStatements {
     List<List<Object>> train(ModelStatement.Train train, Context context) throws InterruptedException {
         boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
         boolean seesSource = guard.seesSourceOf(train.model(), context.scope());
+        TrainingService.Receipt receipt = train.search().isPresent()
+                ? search(train, context)
+                : submit(ModelGuard.checked(train.model(), context), orderOf(train, context));
         return List.of(
-                switch (submit(ModelGuard.checked(train.model(), context), orderOf(train, context))) {
+                switch (receipt) {
                     case TrainingService.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
                     case TrainingService.Accepted(var job) ->
                         wait ? outcomeOf(awaitSuccess(job), seesSource) : underWay(job);
@@ -70,6 +76,27 @@ final class TrainingStatements {
 
     TrainingService.Receipt submit(ModelRef model, TrainRequest trainRequest) {
         return withSource(() -> limits.plan(trainRequest.user(), () -> trainingService.submit(model, trainRequest)));
+    }
+
+    private TrainingService.Receipt search(ModelStatement.Train train, Context context) {
+        boolean hasBudget = switch (train.extent()) {
+            case TrainRequest.Iterations(long count) -> count > 0;
+            case TrainRequest.Epochs(var count) -> count.signum() > 0;
+            case TrainRequest.For _ -> true;
+            case TrainRequest.ToVersion _ -> false;
+        };
+        if (!hasBudget) {
+            throw ModelException.invalid(
+                    "A search needs a budget above 0: FOR n ITERATIONS, FOR n EPOCHS or FOR INTERVAL");
+        }
+        Model model = Models.get(context.scope().snapshot(), train.model());
+        List<Trial> trials = SearchSpace.trials(
+                model,
+                train.search().orElseThrow(),
+                new OptionValues(train.options(), OPTIONS).count("trials", SearchSpace.TRIALS_MAX),
+                train.extent() instanceof TrainRequest.For);
+        TrainRequest request = requestOf(train, context);
+        return withSource(() -> limits.plan(request.user(), () -> trainingService.search(model, request, trials)));
     }
 
     /** Runs work that analyses a model's query. */
@@ -96,7 +123,20 @@ final class TrainingStatements {
         return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
     }
 
+    /** What a statement asks for that is no search. */
     static TrainRequest orderOf(ModelStatement.Train train, Context context) {
+        if (train.search().isPresent()) {
+            throw ModelException.invalid("A search can be neither explained nor scheduled");
+        }
+        if (train.options().containsKey("trials")) {
+            throw ModelException.invalid(
+                    "Option 'trials' needs a search, as in TRAIN MODEL %s FOR 2 EPOCHS SEARCH WITH (trials = 12)",
+                    train.model());
+        }
+        return requestOf(train, context);
+    }
+
+    private static TrainRequest requestOf(ModelStatement.Train train, Context context) {
         OptionValues options = new OptionValues(train.options(), OPTIONS);
         return new TrainRequest(
                 train.extent(),

@@ -194,7 +194,9 @@ public final class ModelParser {
         } else {
             extent = new TrainRequest.Iterations(1);
         }
-        return new ModelStatement.Train(model, extent, tokens.accept("WITH") ? options() : Map.of());
+        Optional<Map<String, Object>> search =
+                tokens.accept("SEARCH") ? Optional.of(tokens.peek().is("(") ? options() : Map.of()) : Optional.empty();
+        return new ModelStatement.Train(model, extent, search, tokens.accept("WITH") ? options() : Map.of());
     }
 
     private TrainRequest.Extent iterationsOrEpochs() {

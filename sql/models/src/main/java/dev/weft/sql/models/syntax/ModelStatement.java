@@ -40,7 +40,9 @@ public sealed interface ModelStatement {
 
     record DropModel(String model, boolean ifExists) implements ModelStatement {}
 
-    record Train(String model, Extent extent, Map<String, Object> options) implements ModelStatement {}
+    /** @param search the values to try of each option, which are none if the statement leaves that to Weft */
+    record Train(String model, Extent extent, Optional<Map<String, Object>> search, Map<String, Object> options)
+            implements ModelStatement {}
 
     record Explain(Train train, boolean analyze, boolean logical, boolean json) implements ModelStatement {}
 

@@ -57,6 +57,8 @@ final class JobRow {
     /** The columns whose text can quote the source's rows and query. */
     private static final Set<String> REASONS = Set.of("stalled_because", "error");
 
+    static final String CENSORED = "Only those who may read the model's source are told why";
+
     private final Job job;
     private final Map<String, Object> values = new HashMap<>();
 
@@ -123,7 +125,7 @@ final class JobRow {
             if (REASONS.contains(COLUMNS.get(column).getName())
                     && row.get(column) != null
                     && !seesSource.getAsBoolean()) {
-                shown.set(column, "Only those who may read the model's source are told why");
+                shown.set(column, CENSORED);
             }
         }
         return shown;

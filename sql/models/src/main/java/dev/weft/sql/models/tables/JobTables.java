@@ -41,7 +41,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
-/** The tables about training in the schema {@code system}: {@code models}, {@code jobs}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
+/** The tables about training in the schema {@code system}: {@code models}, {@code jobs}, {@code trials}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
 public final class JobTables implements SystemTables {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),
@@ -78,19 +78,23 @@ public final class JobTables implements SystemTables {
     public Map<String, Function<StatementScope, ProvidedTable>> byName() {
         return Map.of(
                 "models",
-                        scope -> new ProvidedTable.Computed(
-                                ModelRow.COLUMNS, _ -> ModelRow.rows(access.permissions(scope), ModelRow.COLUMNS)),
-                "jobs", scope -> new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)),
+                scope -> new ProvidedTable.Computed(
+                        ModelRow.COLUMNS, _ -> ModelRow.rows(access.permissions(scope), ModelRow.COLUMNS)),
+                "jobs",
+                scope -> new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)),
+                "trials",
+                scope -> new ProvidedTable.Computed(
+                        TrialsTable.COLUMNS, _ -> TrialsTable.rows(access.permissions(scope))),
                 "placement",
-                        scope -> new ProvidedTable.Computed(
-                                PLACEMENT, predicate -> placement(access.permissions(scope), predicate)),
+                scope -> new ProvidedTable.Computed(
+                        PLACEMENT, predicate -> placement(access.permissions(scope), predicate)),
                 "trace",
-                        scope -> TraceTable.of(
-                                () -> access.permissions(scope.user()).isAdministrator()
-                                        ? trainingService.tracedNodes()
-                                        : List.of()),
-                "iterations", scope -> IterationsTable.of(trainingService, () -> access.permissions(scope)),
-                "traffic", scope -> TrafficTable.of(trainingService, () -> access.permissions(scope)));
+                scope -> TraceTable.of(() ->
+                        access.permissions(scope.user()).isAdministrator() ? trainingService.tracedNodes() : List.of()),
+                "iterations",
+                scope -> IterationsTable.of(trainingService, () -> access.permissions(scope)),
+                "traffic",
+                scope -> TrafficTable.of(trainingService, () -> access.permissions(scope)));
     }
 
     @Override

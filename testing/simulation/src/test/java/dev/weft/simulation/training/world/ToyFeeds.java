@@ -110,6 +110,11 @@ public final class ToyFeeds implements Feeds {
             }
 
             @Override
+            public Spool spool(int batchSize, long from, long until) {
+                throw new UnsupportedOperationException("Nothing is searched in a simulation");
+            }
+
+            @Override
             public SamplingTally tally() {
                 return SamplingTally.NONE;
             }

@@ -1,0 +1,178 @@
+package dev.weft.acceptance.models;
+
+import static dev.weft.acceptance.models.Models.number;
+import static dev.weft.acceptance.models.Models.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SearchTest {
+    private static Sql sql;
+
+    @BeforeAll
+    static void makeSource() {
+        sql = LocalCluster.shared().connectToNewSchema("searching");
+        sql.execute("""
+                CREATE TABLE waves AS
+                SELECT i AS id, sin(i) AS x, cos(3 * i) AS y, sin(i) * cos(3 * i) AS height
+                FROM UNNEST(sequence(1, 5000)) t(i)""");
+    }
+
+    @BeforeEach
+    void createModel() {
+        create("sought", "");
+    }
+
+    @AfterAll
+    static void dropAll() {
+        sql.execute("DROP MODEL sought");
+        sql.execute("DROP MODEL IF EXISTS alone");
+        sql.execute("DROP SCHEMA searching CASCADE");
+        sql.close();
+    }
+
+    private static void create(String model, String moreOptions) {
+        sql.execute(
+                "CREATE OR REPLACE MODEL %s WITH (label = 'height', id = 'id', task = 'regression', holdout = 0.1, optimizer = 'adam'%s) AS SELECT * FROM waves"
+                        .formatted(model, moreOptions));
+    }
+
+    private static List<List<Object>> trials(Map<String, Object> search, String columns) {
+        return sql.rows("SELECT %s FROM system.trials WHERE job_id = %s ORDER BY holdout_loss"
+                .formatted(columns, search.get("job_id")));
+    }
+
+    private static long logged(String text) {
+        return LocalCluster.shared().nodes().stream()
+                .flatMap(node -> node.log().lines())
+                .filter(line -> line.contains(text))
+                .count();
+    }
+
+    @Test
+    void trialsShareTheirScansAndHaveTheBitsThatTheyWouldHaveAlone() {
+        long spools = logged("Spooled ");
+        long draws = logged("were drawn");
+        Map<String, Object> result = row(sql, """
+                TRAIN MODEL sought FOR 80 ITERATIONS
+                SEARCH (learning_rate = ARRAY[0.001, 0.01], hidden = ARRAY[ARRAY[8], ARRAY[24, 16]], batch_size = ARRAY[100, 256])
+                WITH (trials = 5)""");
+        assertThat(List.of(logged("Spooled ") - spools, logged("were drawn") - draws))
+                .containsOnly(1L);
+        assertThat(result).containsEntry("published", true).containsEntry("restored_from", null);
+        assertThat(trials(result, "state"))
+                .extracting(List::getFirst)
+                .containsExactly("best", "dropped", "dropped", "dropped", "dropped");
+        List<List<Object>> trials = trials(result, "options, best_iteration, fingerprint, holdout_loss");
+        assertThat(trials.getFirst())
+                .endsWith(result.get("version"), result.get("fingerprint"), result.get("holdout_loss"));
+
+        for (List<Object> trial : trials.reversed()) {
+            create("alone", ", " + trial.getFirst());
+            assertThat(row(sql, "TRAIN MODEL alone TO VERSION " + trial.get(1)))
+                    .containsEntry("fingerprint", trial.get(2))
+                    .containsEntry("holdout_loss", trial.get(3));
+        }
+        assertThat(row(sql, "TRAIN MODEL sought FOR 5 ITERATIONS"))
+                .containsEntry(
+                        "fingerprint",
+                        row(sql, "TRAIN MODEL alone FOR 5 ITERATIONS").get("fingerprint"));
+    }
+
+    @Test
+    void aBestTrialThatIsWorseThanThePublishedVersionIsWithheld() {
+        assertThat(row(sql, "TRAIN MODEL sought TO VERSION 200")).containsEntry("published", true);
+        Map<String, Object> result =
+                row(sql, "TRAIN MODEL sought FOR 4 ITERATIONS SEARCH (hidden = ARRAY[ARRAY[2], ARRAY[3, 3]])");
+        assertThat(result).containsEntry("version", 201L).containsEntry("published", false);
+        assertThat((String) result.get("not_published_because")).contains("for version 200");
+
+        sql.execute("ALTER MODEL sought RESTORE VERSION 'published'");
+        assertThat(sql.value("SHOW CREATE MODEL sought"))
+                .isEqualTo(sql.value("SHOW CREATE MODEL sought FOR VERSION AS OF 200"));
+    }
+
+    @Test
+    void aSearchFailsOnlyIfAllItsTrialsDo() {
+        assertThatThrownBy(() ->
+                        sql.run("TRAIN MODEL sought FOR 20 ITERATIONS SEARCH (learning_rate = ARRAY[1e30, 1e31])"))
+                .hasMessageContaining("No trial gave a result")
+                .hasMessageContaining("has no version");
+        Map<String, Object> result = row(
+                sql,
+                "TRAIN MODEL sought FOR 1 EPOCH SEARCH (learning_rate = ARRAY[1e30, 0.01], hidden = ARRAY[ARRAY[8], ARRAY[900000, 900000]])");
+        assertThat(trials(result, "state"))
+                .extracting(List::getFirst)
+                .containsExactly("best", "failed", "failed", "failed");
+    }
+
+    @Test
+    void aSearchThatIsStoppedCommitsTheBestSoFar() {
+        Map<String, Object> started = row(sql, "TRAIN MODEL sought FOR INTERVAL '1' HOUR SEARCH WITH (wait = false)");
+        Await.until(
+                "a trial to be scored",
+                () -> trials(started, "holdout_loss").getFirst().getFirst() != null);
+        assertThatThrownBy(() -> sql.execute("DROP MODEL sought")).hasMessageContaining("is being trained");
+        assertThat(sql.column("SELECT job_id FROM system.jobs WHERE job_id >= " + started.get("job_id")))
+                .hasSize(1);
+
+        assertThat(number(row(sql, "STOP TRAINING sought"), "version")).isPositive();
+        assertThat(trials(started, "state"))
+                .extracting(List::getFirst)
+                .startsWith("best")
+                .doesNotContain("running", "waiting");
+    }
+
+    @Test
+    void refusesWhatItCannotSearch() {
+        Map.of(
+                        "FOR 1 EPOCH SEARCH (seed = ARRAY[1, 2])",
+                        "'seed' cannot be searched",
+                        "FOR 1 EPOCH SEARCH (hidden = ARRAY[8, 16])",
+                        "needs an array of the values",
+                        "FOR 1 EPOCH SEARCH (dropout = ARRAY[0, 2])",
+                        "'dropout' must be",
+                        "FOR 1 EPOCH WITH (trials = 3)",
+                        "needs a search",
+                        "TO VERSION 9 SEARCH",
+                        "needs a budget")
+                .forEach((rest, reason) -> assertThatThrownBy(() -> sql.run("TRAIN MODEL sought " + rest))
+                        .hasMessageContaining(reason));
+        sql.execute(
+                "CREATE OR REPLACE MODEL sought WITH (label = 'height', task = 'regression') AS SELECT * FROM waves");
+        assertThatThrownBy(() -> sql.run("TRAIN MODEL sought FOR 1 EPOCH SEARCH"))
+                .hasMessageContaining("holdout = 0.1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2", "'id % 5 = 0'"})
+    void modelsOfAnySeedAreMeasuredOnTheSameRows(String holdout) {
+        Set<Object> losses = new HashSet<>();
+        for (int seed = 1; seed <= 2; seed++) {
+            sql.execute("""
+                    CREATE OR REPLACE MODEL alone WITH (label = 'height', task = 'regression', holdout = %s, holdout_rows = 100, seed = %d)
+                    AS SELECT * FROM waves
+                    USING RECURSIVE
+                        w[0] AS (zero_blocks(feature_width, 1)),
+                        w[i:1...] AS (w[i-1] * 2),
+                        p[i:1...] AS (matmul(features[i], w[i-1])),
+                        cost[i:1...] AS (mean(p[i] - labels[i]))
+                    LOSS cost[i] PREDICT p[i]""".formatted(holdout, seed));
+            losses.add(row(sql, "TRAIN MODEL alone TO VERSION 1").get("holdout_loss"));
+        }
+        assertThat(losses).hasSize(1).doesNotContainNull();
+    }
+}

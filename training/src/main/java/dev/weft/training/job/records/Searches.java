@@ -1,0 +1,260 @@
+package dev.weft.training.job.records;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.language.ProgramException;
+import dev.weft.store.FileRef;
+import dev.weft.training.job.records.Trial.State;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
+import dev.weft.training.version.Versions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * How a search changes in the catalog. It is a job that computes nothing itself. In each round, each of its trials has an ordinary job, on a
+ * model that has versions but no record, so that no statement can name it. Every change rewrites the search's record and requires it
+ * unchanged, so it does no harm if two gateways drive a search for a moment.
+ */
+public final class Searches {
+    /** What the ids of trials' models begin with. */
+    private static final String TRIALS = "trial";
+
+    /** Where all trials' versions are. They end with their search, and are in no backup. */
+    public static final List<String> TRIAL_PREFIXES = Versions.prefixesUnder(TRIALS);
+
+    /** The reserve is called on while at least this part of the time is left. */
+    private static final int SPARE_PART = 5;
+
+    private Searches() {}
+
+    /** The model as it would be if it had been created with a trial's options. */
+    public static Model withOptionsOf(Model model, Trial trial) {
+        return model.withDefinition(model.definition().reshaped(trial.options()));
+    }
+
+    /** The searched model, under the id by which a trial's versions are kept. */
+    private static Model keeperOf(Job job, Trial trial) {
+        Model model = job.recipe().orElseThrow().model();
+        return new Model(
+                model.name(), idOf(job) + "/" + trial.number(), model.createdAt(), model.definition(), model.inputs());
+    }
+
+    private static String idOf(Job job) {
+        return TRIALS + "/" + job.id();
+    }
+
+    /** How many rows the last trial is to have read, unless the budget is a time. */
+    public static OptionalLong rowsOf(Job job) {
+        return job.terms().target().stream()
+                .map(target -> Math.min(
+                        Long.MAX_VALUE / 8,
+                        LongMath.saturatedMultiply(
+                                job.iterationsUpTo(target), job.terms().batchSize())))
+                .findFirst();
+    }
+
+    /** The jobs of a search's trials, also those that have ended and are still to be noted. */
+    public static List<Job> jobsOf(Snapshot snapshot, Job job) {
+        return Jobs.withTrials(snapshot).stream()
+                .filter(other -> other.trial()
+                        .filter(trial -> trial.search() == job.id())
+                        .isPresent())
+                .toList();
+    }
+
+    /** How many rows no trial will read again. A reserve that is called on later samples those once more. */
+    public static long rowsOfSlowest(Snapshot snapshot, Job job) {
+        Search search = job.search().orElseThrow();
+        return Stream.concat(search.thatAre(State.RUNNING).stream(), search.thatAre(State.WAITING).stream())
+                .mapToLong(trial ->
+                        Math.max(0, Versions.latestNumber(snapshot, keeperOf(job, trial))) * batchSizeOf(job, trial))
+                .min()
+                .orElse(0);
+    }
+
+    public static long batchSizeOf(Job job, Trial trial) {
+        return trial.options().get("batch_size") instanceof Long size
+                ? size
+                : job.terms().batchSize();
+    }
+
+    /** The versions that a trial has now. */
+    public static List<Version> versionsOf(Snapshot snapshot, Job job, Trial trial) {
+        return job.isActive() ? Versions.all(snapshot, keeperOf(job, trial)) : List.of();
+    }
+
+    public static Transaction.Builder noteHeldOut(Snapshot snapshot, Job job, FileRef rows) {
+        return rewrite(Transaction.on(snapshot), job, job.search().orElseThrow().scoringOn(rows));
+    }
+
+    /**
+     * The next change to a search whose held-out rows are drawn. There is none while it waits for its trials' jobs, or once no more are to run.
+     *
+     * @param prepare gives a trial's model its rules for checks, or throws a {@link ModelException} if the cluster cannot train it
+     */
+    public static Optional<Transaction> next(Snapshot snapshot, Job job, Instant now, UnaryOperator<Model> prepare) {
+        Search search = job.search().orElseThrow();
+        List<Job> jobs = jobsOf(snapshot, job);
+        if (!jobs.stream().allMatch(Job::isActive)) {
+            return Optional.of(noteEnded(snapshot, job, jobs));
+        }
+        if (job.stopping()) {
+            return jobs.stream()
+                    .filter(other -> !other.stopping())
+                    .findFirst()
+                    .map(other -> Jobs.askToStop(snapshot, other.id()));
+        }
+        Optional<Duration> left = job.terms().deadline().map(deadline -> Duration.between(now, deadline));
+        boolean late = left.filter(time -> !time.isPositive()).isPresent();
+        Set<Integer> busy =
+                jobs.stream().map(other -> other.trial().orElseThrow().number()).collect(Collectors.toSet());
+        // Like any job, a search that is late from its start still trains a little.
+        Optional<Trial> due = search.thatAre(State.RUNNING).stream()
+                .filter(trial -> !busy.contains(trial.number()) && jobs.size() < Search.PLACES)
+                .filter(trial -> !late || (trial.iterations() == 0 && trial.number() <= Search.PLACES))
+                .findFirst();
+        if (due.isPresent() || !jobs.isEmpty()) {
+            return due.map(trial -> start(snapshot, job, trial, now, prepare));
+        }
+        if (!search.thatAre(State.WAITING).isEmpty() && (!late || search.entrants() == 0)) {
+            return Optional.of(rewrite(Transaction.on(snapshot), job, search.inNextRound(left))
+                    .build());
+        }
+        Duration spent = Duration.between(job.terms().startedAt(), now);
+        return left.filter(time -> time.multipliedBy(SPARE_PART - 1).compareTo(spent) > 0
+                        && search.leader().isPresent()
+                        && !search.thatAre(State.RESERVE).isEmpty())
+                .map(_ -> rewrite(Transaction.on(snapshot), job, search.reinforced())
+                        .build());
+    }
+
+    private static Transaction start(
+            Snapshot snapshot, Job job, Trial trial, Instant now, UnaryOperator<Model> prepare) {
+        Search search = job.search().orElseThrow();
+        Model model;
+        try {
+            model = prepare.apply(withOptionsOf(keeperOf(job, trial), trial));
+        } catch (ModelException | ProgramException e) {
+            return rewrite(Transaction.on(snapshot), job, search.with(trial.failed(String.valueOf(e.getMessage()))))
+                    .build();
+        }
+        Job.Terms whole = job.terms();
+        int batchSize = model.options().batchSize();
+        long start = Versions.latestNumber(snapshot, model);
+        var terms = new Job.Terms(
+                whole.model(),
+                batchSize,
+                start,
+                rowsOf(job).stream()
+                        .map(rows -> Math.ceilDiv(search.rowsOfRound(rows), batchSize))
+                        .findFirst(),
+                search.turn()
+                        .map(turn -> Comparators.max(
+                                now,
+                                Comparators.min(now.plus(turn), whole.deadline().orElseThrow()))),
+                whole.commitEvery(),
+                whole.nodes(),
+                true,
+                whole.user(),
+                whole.queryId(),
+                now);
+        var ofTheTrial = new Job(
+                Jobs.nextId(snapshot),
+                terms,
+                0,
+                false,
+                Optional.of(job.recipe().orElseThrow().following(start).withModel(model)),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(new Job.TrialOf(
+                        job.id(),
+                        trial.number(),
+                        freePlace(snapshot, job),
+                        Math.min(search.entrants(), Search.PLACES))));
+        return Jobs.put(
+                        rewrite(Transaction.on(snapshot), job, search).requireAbsent(Jobs.key(ofTheTrial.id())),
+                        ofTheTrial)
+                .build();
+    }
+
+    private static int freePlace(Snapshot snapshot, Job job) {
+        BitSet taken = new BitSet();
+        jobsOf(snapshot, job)
+                .forEach(other -> taken.set(other.trial().orElseThrow().place()));
+        return taken.nextClearBit(0);
+    }
+
+    private static Transaction noteEnded(Snapshot snapshot, Job job, List<Job> jobs) {
+        Transaction.Builder change = Transaction.on(snapshot);
+        Search search = job.search().orElseThrow();
+        for (Job ended : jobs.stream().filter(other -> !other.isActive()).toList()) {
+            Job.Ending ending = ended.ending().orElseThrow();
+            Trial trial = search.trials().get(ended.trial().orElseThrow().number() - 1);
+            trial = trial.measuredBy(versionsOf(snapshot, job, trial));
+            boolean done = search.entrants() == 1
+                    || ending.version().filter(Version::stoppedEarly).isPresent();
+            search = search.with(
+                    ending.error().map(trial::failed).orElse(trial.in(done ? State.FINISHED : State.WAITING)));
+            change.delete(Jobs.key(ended.id()));
+        }
+        Job counted = jobs.stream()
+                .flatMap(other -> other.counts().stream())
+                .findFirst()
+                .map(job::counted)
+                .orElse(job);
+        return rewrite(change, counted, search).build();
+    }
+
+    /**
+     * Commits the leader's best version as the model's next, and gives the model its options. The job then ends as any other does.
+     * The caller must have heard from a majority of this snapshot's members since the version's manifest was synced.
+     */
+    public static Transaction.Builder commitBest(Snapshot snapshot, Job job, Version version) {
+        checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
+        Search search = job.search().orElseThrow();
+        Trial best = search.leader().orElseThrow();
+        Model model = withOptionsOf(job.recipe().orElseThrow().model(), best);
+        TrainingRecipe recipe = job.recipe().orElseThrow().withModel(model);
+        Transaction.Builder change =
+                Transaction.on(snapshot).requireUnchanged(Jobs.key(job.id())).requireUnchangedUnder(Member.PREFIX);
+        Models.put(new VersionEdit(change, model).append(recipe, version).apply(), model);
+        return Jobs.put(change, job.searching(search.with(best.in(State.BEST)), recipe));
+    }
+
+    /** Deletes all that a search's trials have, as it ends. Without their records, their jobs can commit nothing more. */
+    static void clear(Transaction.Builder change, Job job) {
+        jobsOf(change.snapshot(), job).forEach(other -> change.delete(Jobs.key(other.id())));
+        Versions.prefixesUnder(idOf(job)).forEach(change::deleteUnder);
+    }
+
+    private static Transaction.Builder rewrite(Transaction.Builder change, Job job, Search after) {
+        Search before = job.search().orElseThrow();
+        for (Trial trial : before.trials()) {
+            if (before.needs(trial) && !after.needs(after.trials().get(trial.number() - 1))) {
+                Versions.prefixesUnder(idOf(job) + "/" + trial.number()).forEach(change::deleteUnder);
+            }
+        }
+        return Jobs.put(
+                change.requireUnchanged(Jobs.key(job.id())),
+                job.searching(after, job.recipe().orElseThrow()));
+    }
+}

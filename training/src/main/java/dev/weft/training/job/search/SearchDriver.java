@@ -1,0 +1,316 @@
+package dev.weft.training.job.search;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Interrupts;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feed;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.control.Diagnosis;
+import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.publish.JobFinisher;
+import dev.weft.training.job.publish.SharedContent;
+import dev.weft.training.job.records.FencedException;
+import dev.weft.training.job.records.HoldoutVerdict;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Search;
+import dev.weft.training.job.records.Searches;
+import dev.weft.training.job.records.Trial;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ValidationOptions;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.FeedSpec;
+import dev.weft.training.version.Version;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Takes one search from its start to its end, on a thread of the leading gateway. It remembers nothing but the spools: each step
+ * follows from the catalog, so another gateway can take over at any moment.
+ */
+public final class SearchDriver implements AutoCloseable {
+    private static final Logger LOG = Logger.get(SearchDriver.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+    /** As in any job, the first scans may overrun the time by this much. */
+    private static final Duration OVERRUN_MAX = Duration.ofSeconds(20);
+
+    /** Unless the model has a patience of its own, a trial has finished when so many checks in a row have not improved on its best. */
+    private static final long PATIENCE = 6;
+
+    /** A small source is checked after each pass, since a few can overfit it, but not more often than this. */
+    private static final long ITERATIONS_BETWEEN_CHECKS_MIN = 10;
+
+    /** More than there can be rounds. The end of any of them may be a trial's best version. */
+    private static final long JOBS_KEPT = 8;
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Validator validator;
+    private final ClusterPlanner planner;
+    private final RunId run;
+    private final SharedInputs inputs;
+    private final BackgroundLoop loop;
+    private volatile Optional<String> trouble = Optional.empty();
+    private volatile boolean closed;
+    private int failures;
+
+    public SearchDriver(
+            ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner planner, Job job) {
+        this.cluster = cluster;
+        this.store = store;
+        this.planner = planner;
+        this.run = new RunId(job.id(), job.attempt());
+        this.validator = new SharedInputs.SharedRows(
+                validator, () -> recorded().flatMap(Job::search).flatMap(Search::heldOut));
+        this.inputs = new SharedInputs(job, store, feeds, planner);
+        this.loop = BackgroundLoop.start("job-search", () -> trouble.isPresent() ? RETRY_PAUSE : TICK, this::advance);
+    }
+
+    /** The feed for one of the trials' jobs. */
+    public Feed feedOf(FeedSpec trial) {
+        return inputs.feedOf(trial);
+    }
+
+    /** The validator for the trials' jobs. */
+    public Validator validator() {
+        return validator;
+    }
+
+    /** How the search is doing. It is as far as its furthest trial, and stalled if all that run are. */
+    public JobStatus status(Map<Long, JobStatus> ofJobs) {
+        Optional<Job> job = recorded();
+        if (trouble.isPresent() || job.isEmpty()) {
+            return trouble.map(JobStatus::stalled).orElse(JobStatus.busy("ending"));
+        }
+        List<JobStatus> trials = new ArrayList<>();
+        long rows = 0;
+        for (Job trial : Searches.jobsOf(cluster.catalog().latest(), job.get())) {
+            JobStatus status = ofJobs.getOrDefault(trial.id(), JobStatus.busy("starting"));
+            trials.add(status);
+            rows = Math.max(
+                    rows,
+                    status.iteration().orElse(trial.terms().startVersion())
+                            * trial.terms().batchSize());
+        }
+        Job.Terms terms = job.get().terms();
+        List<String> stalls = trials.stream()
+                .flatMap(status -> status.stalledBecause().stream())
+                .toList();
+        return new JobStatus(
+                OptionalLong.of(Math.max(0, terms.startVersion()) + rows / terms.batchSize()),
+                OptionalDouble.empty(),
+                OptionalDouble.empty(),
+                terms.deadline().stream()
+                        .mapToLong(end ->
+                                Math.max(0, Duration.between(Instant.now(), end).toMillis()))
+                        .findFirst(),
+                Math.min(
+                        planner.workers().size(),
+                        trials.stream().mapToInt(JobStatus::nodes).sum()),
+                Optional.of(
+                        job.get().search().flatMap(Search::heldOut).isPresent() ? "searching" : "sampling the source"),
+                stalls.stream().findFirst().filter(_ -> stalls.size() == trials.size()));
+    }
+
+    private Optional<Job> recorded() {
+        return Jobs.find(cluster.catalog().latest(), run.job()).filter(Job::isActive);
+    }
+
+    private void advance() {
+        boolean allWereUp = cluster.membership().areAllAlive();
+        try {
+            boolean more = true;
+            while (more && !closed) {
+                more = step();
+                trouble = Optional.empty();
+                failures = 0;
+            }
+        } catch (FencedException _) {
+            // The search has ended.
+        } catch (RuntimeException | StackOverflowError e) {
+            if (!closed) {
+                setBack(Diagnosis.of(e), allWereUp && cluster.membership().areAllAlive());
+            }
+        }
+    }
+
+    /** A fault of the cluster is waited out, unless a user waits for the search to stop. */
+    private void setBack(Diagnosis diagnosis, boolean allAreUp) {
+        if (!trouble.equals(Optional.of(diagnosis.reason()))) {
+            LOG.info("Job %d has a setback: %s", run.job(), diagnosis.reason());
+        }
+        trouble = Optional.of(diagnosis.reason());
+        boolean stopping = recorded().filter(Job::stopping).isPresent();
+        boolean hopeless = switch (diagnosis.outlook()) {
+            case FINAL, LOST -> true;
+            case SUSPECT -> (allAreUp || stopping) && ++failures >= Diagnosis.RECURRENCES_MAX;
+            case PASSING -> stopping && ++failures >= Diagnosis.RECURRENCES_MAX;
+        };
+        if (hopeless) {
+            boolean committed =
+                    recorded().flatMap(Job::search).flatMap(Search::winner).isPresent();
+            finisher().finishUnjudged(run, committed ? Optional.empty() : trouble);
+        }
+    }
+
+    /** Returns whether there may be more to do at once. */
+    private boolean step() {
+        Snapshot snapshot = cluster.catalog().latest();
+        Job job = Jobs.current(snapshot, run);
+        Search search = job.search().orElseThrow();
+        if (search.winner().isPresent()) {
+            // No iteration of the model made the version, so it could not be computed again.
+            if (finisher().finish(run, Optional.empty()) == JobFinisher.Outcome.RESULT_LOST) {
+                finisher().finishUnjudged(run, Optional.empty());
+            }
+            return false;
+        }
+        if (search.heldOut().isEmpty()) {
+            scan(job);
+            return false;
+        }
+        Optional<Transaction> next = Searches.next(snapshot, job, Instant.now(), trial -> prepared(job, trial));
+        if (next.isPresent()) {
+            return cluster.catalog().commit(next.get()).committed();
+        }
+        if (Searches.jobsOf(snapshot, job).isEmpty()) {
+            conclude(job);
+        } else {
+            inputs.releaseBefore(Searches.rowsOfSlowest(snapshot, job) + 1);
+        }
+        return false;
+    }
+
+    /** Samples the source and draws the held-out rows, at the same time. A search that is over before that has no trials. */
+    private void scan(Job job) {
+        BooleanSupplier over = () -> recorded().filter(Job::stopping).isPresent()
+                || job.terms()
+                        .deadline()
+                        .filter(end -> end.plus(OVERRUN_MAX).isBefore(Instant.now()))
+                        .isPresent();
+        Runnable requireWanted = () -> {
+            if (over.getAsBoolean()) {
+                throw new CancellationException("The search is over");
+            }
+        };
+        try (OpenLease open =
+                store.openLease("the search of model " + job.terms().model())) {
+            requireWanted.run();
+            var drawn = new CompletableFuture<FileRef>();
+            Runnable draw = () ->
+                    drawn.complete(validator.heldOutRows(job.recipe().orElseThrow(), Optional.empty(), open.lease()));
+            FanOut.run(List.of(draw, inputs::sample), Runnable::run, requireWanted);
+            cluster.catalog()
+                    .update(snapshot -> open.lease()
+                            .guardAndEnd(Searches.noteHeldOut(snapshot, Jobs.current(snapshot, run), drawn.join()))
+                            .build());
+        } catch (CancellationException e) {
+            if (closed || !over.getAsBoolean()) {
+                throw e;
+            }
+            cluster.catalog()
+                    .update(snapshot -> Jobs.end(
+                            Transaction.on(snapshot),
+                            run,
+                            Optional.empty(),
+                            new HoldoutVerdict(Optional.empty(), Optional.of("The search ended before it was judged")),
+                            Instant.now()));
+        }
+    }
+
+    /** Gives a trial its rules for checks, which change none of its bits. All trials are checked after about the same rows. */
+    private Model prepared(Job job, Model trial) {
+        ValidationOptions checks = trial.options().validation().orElseThrow();
+        long batchSize = trial.options().batchSize();
+        long usual = Math.ceilDiv((long) checks.every() * job.terms().batchSize(), batchSize);
+        long pass = Math.clamp(trial.inputs().rows() / batchSize, ITERATIONS_BETWEEN_CHECKS_MIN, Integer.MAX_VALUE);
+        Model model = trial.withDefinition(trial.definition()
+                .altered(Map.of(
+                        "validate_every",
+                        Math.min(usual, pass),
+                        "holdout_rows",
+                        (long) checks.rowsToDraw(job.terms().batchSize()),
+                        "patience",
+                        checks.patience() > 0 ? checks.patience() : PATIENCE,
+                        "restore_best",
+                        false,
+                        "keep_versions",
+                        2L,
+                        "keep_jobs",
+                        JOBS_KEPT)));
+        model.requireRoomForProgram();
+        planner.checkTrainable(model, job.terms().nodes());
+        return model;
+    }
+
+    /** Commits the best trial, or ends a search that has none. */
+    private void conclude(Job job) {
+        Search search = job.search().orElseThrow();
+        try (PinnedSnapshot pin = store.pin()) {
+            Snapshot snapshot = pin.snapshot();
+            if (!Jobs.current(snapshot, run).equals(job)
+                    || !Searches.jobsOf(snapshot, job).isEmpty()) {
+                return;
+            }
+            if (search.leader().isPresent()) {
+                commit(pin, job, search.leader().get());
+            } else {
+                Optional<String> error = search.trials().stream()
+                        .flatMap(trial -> trial.error().stream())
+                        .findFirst()
+                        .map(reason -> "No trial gave a result. " + reason);
+                cluster.catalog().commit(Jobs.end(snapshot, run, error, Instant.now()));
+            }
+        }
+    }
+
+    private void commit(PinnedSnapshot pin, Job job, Trial best) {
+        Snapshot snapshot = pin.snapshot();
+        Version ofTheTrial = Searches.versionsOf(snapshot, job, best).stream()
+                .filter(version -> version.number() == best.best().orElseThrow().version())
+                .findFirst()
+                .orElseThrow();
+        Model model = Searches.withOptionsOf(job.recipe().orElseThrow().model(), best);
+        try (OpenLease open = store.openLease("the best trial of model " + model.name())) {
+            Version version = new SharedContent(store).adopted(snapshot, model, ofTheTrial, job.id(), open.lease());
+            cluster.membership().probeMajority(snapshot);
+            cluster.catalog()
+                    .commit(open.lease()
+                            .guardAndEnd(pin.guard(Searches.commitBest(snapshot, job, version.asOf(Instant.now()))))
+                            .build());
+        }
+    }
+
+    private JobFinisher finisher() {
+        return new JobFinisher(cluster, store, validator);
+    }
+
+    /** Stops driving, and leaves the search in the catalog for another gateway to take over. */
+    @Override
+    public void close() {
+        closed = true;
+        Interrupts.sendWithoutWaitingForDisks(loop::close);
+        Thread.startVirtualThread(inputs::close);
+    }
+}
