@@ -43,8 +43,26 @@ TRAIN MODEL twin FOR 1 ITERATION;
 SELECT * FROM TABLE(predict(model => 'twin', input => TABLE(SELECT 1e0 AS x)));
 > prediction | probabilities | model_version | x
 > 300.0 | NULL | 4 | 1.0
-SHOW CREATE MODEL twin FOR VERSION AS OF 1;
-> ERROR: Model 'twin' has no version 1; the latest is 4, and twin.versions lists those that are kept
+SHOW CREATE MODEL twin FOR VERSION AS OF 3;
+> create model
+> CREATE MODEL twin WITH (
+>     label = 'y',
+>     task = 'regression',
+>     learning_rate = 2,
+>     batch_size = 256,
+>     seed = 0,
+>     standardize = false,
+>     standardize_label = false,
+>     extrapolate_dates = false,
+>     keep_versions = 3,
+>     keep_jobs = 7,
+>     geometry = 'block = 128')
+> AS SELECT * FROM lines
+> USING RECURSIVE
+>     w[0] AS (constant_blocks(1, 1, 1)),
+>     w[i:1...] AS (w[i-1] + 1),
+>     p[i:1...] AS (learning_rate * matmul(features[i], w[i-1]))
+> PREDICT p[i]
 
 DROP MODEL twin;
 DROP TABLE lines;

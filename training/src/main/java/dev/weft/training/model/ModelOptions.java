@@ -255,8 +255,15 @@ public record ModelOptions(
         return values;
     }
 
+    /** These options with some changed, and without those that then no longer apply. */
     ModelOptions with(Map<String, Object> changes) {
         Map<String, Object> values = values();
+        if (changes.get("optimizer") instanceof String optimizer) {
+            values.keySet().removeAll(OptimizerOptions.refusedBy(optimizer));
+        }
+        if (Objects.equals(changes.get("residual"), false)) {
+            values.remove("block_layers");
+        }
         values.putAll(changes);
         return from(values, network.isEmpty());
     }

@@ -8,6 +8,7 @@ import dev.weft.language.network.Optimization.DecayShape;
 import dev.weft.language.network.Optimization.RateSchedule;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -167,5 +168,14 @@ final class OptimizerOptions {
             values.put("decay_shape", nameOf(schedule.decayShape()));
             values.put("decay_to", schedule.decayTo());
         }
+    }
+
+    /** The options that only other optimizers take. */
+    static List<String> refusedBy(String optimizer) {
+        return switch (optimizer.toLowerCase(Locale.ROOT)) {
+            case "muon" -> List.of();
+            case "sgd", "momentum" -> List.of("muon_tile", "base_width");
+            default -> List.of("muon_tile");
+        };
     }
 }

@@ -105,7 +105,7 @@ record WiderNetwork(Model narrow, Model wide, long version) {
         return wideShapes().keySet().stream()
                 .map(Slot::family)
                 .filter(family -> !wide.optimizerState().contains(family))
-                .filter(family -> slot.family().equals(family) || slot.family().equals(family + "_live"))
+                .filter(family -> slot.family().equals(family) || slot.family().equals(Minimization.live(family)))
                 .findFirst();
     }
 

@@ -610,6 +610,7 @@ final class GuardedClusterTest {
         olga.execute("GRANT TRAIN ON MODEL fraud TO pete");
         String train = "TRAIN MODEL fraud FOR 1 ITERATIONS";
         pete.run(train);
+        fails(pete, train + " SEARCH", "Cannot alter");
 
         keeper.execute("INSERT INTO vault.pay VALUES (-1, '" + CANARY + "', 1, true)");
         fails(olga, train, CANARY);

@@ -255,6 +255,8 @@ public final class SearchDriver implements AutoCloseable {
                         checks.patience() > 0 ? checks.patience() : PATIENCE,
                         "restore_best",
                         false,
+                        "min_delta",
+                        0.0,
                         "keep_versions",
                         2L,
                         "keep_jobs",

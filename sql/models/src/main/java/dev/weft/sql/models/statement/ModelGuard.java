@@ -54,6 +54,9 @@ record ModelGuard(Access access) {
             case ModelStatement.AlterVersions alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.AlterModel alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.DropModel drop -> check(permissions, drop.model(), "drop", permissions::manages);
+            // A search changes the model's options.
+            case ModelStatement.Train train
+            when train.search().isPresent() -> check(permissions, train.model(), "alter", permissions::manages);
             case ModelStatement.Train train -> checkTrainer(permissions, train.model());
             case ModelStatement.StopTraining stop -> checkTrainer(permissions, stop.model());
             case ModelStatement.Explain explain

@@ -1,0 +1,31 @@
+# Searching
+
+Twelve trials took a loop in the client, and each fitted an encoding, sampled the source and drew held-out rows by itself. The seed chose those rows too, so five seeds
+gave losses from 0.303 to 0.323, where one test set gave 0.303 to 0.307.
+
+## What a trial is
+
+| Option | Verdict |
+|---|---|
+| One program that holds all trials | They could not differ in batch size, one that diverged would fail all, and dropping one would change the program. Not built |
+| Real models with reserved names | Every listing, right and backup would have to hide them. Not built |
+| **Ordinary jobs, on models that have no record** | Versions are kept by a model's id, and jobs carry their model with them. So commits, recovery and bits are those of any job, and no statement can name a trial |
+
+The search is itself a job, which computes nothing. So waiting, stopping, quotas, and the refusal to alter a busy model needed no code, and its result is judged by the code that judges every other.
+
+## Rounds
+
+Successive halving keeps a third after each round. Asynchronous halving would keep the nodes busier, but its outcome depends on who finishes first, and so on faults. With a budget of rows ours does not:
+with the leading gateway killed in the second round, all twelve rows of `system.trials` equalled those of a quiet run.
+
+A budget of time compares trials at equal time, which is what a night cares about, but it is as noisy as the machine. With rounds of 3 s at a load of 70 on 32 cores, two small networks got 16 and 238 iterations.
+Short rounds also favour narrow networks and high rates.
+
+A small table is overfitted within seconds. So a trial is checked after each pass, counts by its best check, and ends when six have not improved. The time that this frees goes to further trials.
+
+## One scan
+
+A spool holds positions in one endless order, and only its index knows the batch size. So each further size costs one small manifest. The search samples for all rounds before it starts a trial,
+since a job's scan is cancelled when its round ends. Trials on one node share the segments that it has fetched and sorted, but not their order, of which a segment keeps only two passes.
+
+Left to the planner, every small trial would choose the same nodes. So a trial is first offered only its share of them.
