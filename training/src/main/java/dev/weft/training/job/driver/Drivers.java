@@ -182,9 +182,8 @@ public final class Drivers implements AutoCloseable {
             return;
         }
         DriverEvent tick = new DriverEvent.Tick(clusterPlanner.workers(), clusterPlanner.verdicts());
-        for (Job job : active) {
-            Driver driver = drivers.computeIfAbsent(
-                    job.id(), _ -> new Driver(cluster, store, feeds, validator, clusterPlanner, job));
+        for (Job job : active.stream().filter(each -> each.search().isEmpty()).toList()) {
+            Driver driver = drivers.computeIfAbsent(job.id(), _ -> driverOf(job));
             if (job.stopping()) {
                 driver.handle(new DriverEvent.StopRequested());
             }

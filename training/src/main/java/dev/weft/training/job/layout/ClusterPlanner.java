@@ -162,7 +162,7 @@ public final class ClusterPlanner {
         }
         List<NodeProcessId> all =
                 Stream.concat(trusted.stream(), suspects.stream()).toList();
-        List<NodeProcessId> able = withoutLaggards(job, model, trusted, speeds);
+        List<NodeProcessId> able = preferred(job, model, trusted, speeds);
         return layOut(job, model, able, speeds, before)
                 .or(() ->
                         able.size() == trusted.size() ? Optional.empty() : layOut(job, model, trusted, speeds, before))
@@ -199,7 +199,7 @@ public final class ClusterPlanner {
     Optional<NodeAssignment> assignWithoutLaggards(
             Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds, Optional<Seating> before) {
         try {
-            return layOut(job, model, withoutLaggards(job, model, trusted, speeds), speeds, before);
+            return layOut(job, model, preferred(job, model, trusted, speeds), speeds, before);
         } catch (ClusterException | ModelException _) {
             return Optional.empty();
         }
