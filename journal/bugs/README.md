@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 534, 514 are fixed and 20 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 536, 518 are fixed and 18 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -509,13 +509,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
 | PROMISE | [A flipped bit in a message's header delivered a sound block to the wrong operation](damaged-header-misdirected-a-block.md) |  | fixed |
-| PROMISE | [A node that keeps falling silent for a few seconds holds up every query that uses it](flapping-node-holds-up-reads.md) |  | **open** |
+| PROMISE | [A node that keeps falling silent for a few seconds holds up every query that uses it](flapping-node-holds-up-reads.md) |  | fixed |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
 | PROMISE | [A job or an attempt that ended during a slow sync kept its node from answering for any job](interrupted-sync-held-up-other-jobs.md) |  | fixed |
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
-| PROMISE | [A job that starts, or starts again after a fault, takes in a node that is still starting, and waits for it](new-attempt-takes-in-a-starting-node.md) |  | **open** |
+| PROMISE | [A job that starts, or starts again after a fault, takes in a node that is still starting, and waits for it](new-attempt-takes-in-a-starting-node.md) |  | fixed |
 | PROMISE | [A node went on after it had run out of memory in the midst of a change to its files, or of a job's event](node-went-on-with-a-half-done-change.md) |  | fixed |
 | PROMISE | [One node whose syncs are slow, but take under 30 s, holds up every commit of a job](one-slow-disk-holds-up-every-commit.md) |  | **open** |
 | PROMISE | [A job failed when other queries' spills, or stored files, had filled a disk](others-spills-failed-a-job.md) |  | fixed |
@@ -526,6 +526,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job with a short interval gave up on slow nodes after 15 s, though its first iteration is promised 20 s more](short-interval-ended-before-its-first-iteration.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` drops the iterations since the last commit if a scan for held-out rows outlasts it](stop-during-a-long-check-drops-iterations.md) |  | **open** |
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
+| PROMISE | [A healthy first iteration was shown as a stall](long-first-iteration-was-a-stall.md) |  | fixed |
+| PROMISE | [The death of one node cost a job two](one-death-cost-two-nodes.md) |  | fixed |
 
 ## Limits
 
