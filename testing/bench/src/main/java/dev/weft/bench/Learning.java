@@ -184,7 +184,10 @@ final class Learning implements Runnable {
                         source.orElse("learning_examples")));
     }
 
-    /** Trains in one job, which is stopped once it has reached the goal. */
+    /**
+     * Trains in one job, which is stopped once it has reached the goal. Every iteration counts with the median one's time, or the
+     * first recipe would pay for the JVM's warming up.
+     */
     private LearningCurve train(Sql sql, Optional<Double> goal) {
         sql.execute("TRAIN MODEL learning FOR %d ITERATIONS WITH (wait = false)".formatted(iterations));
         String running = "SELECT holdout_loss FROM system.jobs WHERE model = 'learning' AND ended_at IS NULL";
@@ -195,9 +198,8 @@ final class Learning implements Runnable {
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
         }
         return new LearningCurve(sql.rows("""
-                SELECT * FROM (
-                    SELECT 1e0 * iteration AS steps, sum(seconds) OVER (ORDER BY iteration), holdout_loss FROM learning.history)
-                WHERE holdout_loss IS NOT NULL ORDER BY steps""").stream()
+                SELECT 1e0 * iteration, iteration * (SELECT approx_percentile(seconds, 0.5) FROM learning.history), holdout_loss
+                FROM learning.history WHERE holdout_loss IS NOT NULL ORDER BY iteration""").stream()
                 .map(row -> new Check((double) row.get(0), (double) row.get(1), (double) row.get(2)))
                 .toList());
     }
