@@ -34,7 +34,11 @@ final class OptimizerOptions {
     private static final int RECIPE_BASE_WIDTH = 128;
     private static final int RECIPE_AVERAGE = 1000;
     /** Muon costs the same whatever the batch. With fewer rows than this, it costs more time than it saves. */
-    private static final int MUON_BATCH_MIN = 256;
+    private static final int MUON_BATCH_MIN = 1024;
+    /** Between layers no wider than this there is little to orthogonalise, beside all else that an iteration does. */
+    private static final int NARROW = 256;
+
+    private static final int MUON_BATCH_MIN_IF_NARROW = 256;
     /** Tiles of twice the side save about a tenth of the steps, and from this batch on they cost less than that. */
     private static final int LARGE_TILE_BATCH_MIN = 2048;
 
@@ -56,10 +60,12 @@ final class OptimizerOptions {
             return this == AUTO || this == MUON;
         }
 
-        Optimizer optimizer(int batchSize) {
-            return this != AUTO
-                    ? Optimizer.valueOf(name())
-                    : batchSize < MUON_BATCH_MIN ? Optimizer.ADAM : Optimizer.MUON;
+        Optimizer optimizer(OptionValues values, int batchSize) {
+            if (this != AUTO) {
+                return Optimizer.valueOf(name());
+            }
+            boolean narrow = values.widths("hidden").orElse(List.of()).stream().allMatch(width -> width <= NARROW);
+            return batchSize < (narrow ? MUON_BATCH_MIN_IF_NARROW : MUON_BATCH_MIN) ? Optimizer.ADAM : Optimizer.MUON;
         }
     }
 
@@ -72,7 +78,7 @@ final class OptimizerOptions {
 
     static Optimization from(OptionValues values, int batchSize) {
         boolean recipe = Choice.in(values).bringsRecipe();
-        Optimizer optimizer = Choice.in(values).optimizer(batchSize);
+        Optimizer optimizer = Choice.in(values).optimizer(values, batchSize);
         int baseWidth = whole(values, "base_width", recipe ? RECIPE_BASE_WIDTH : 0);
         if (baseWidth > 0 && (optimizer == Optimizer.SGD || optimizer == Optimizer.MOMENTUM)) {
             throw invalid("Option 'base_width' needs the optimizer 'adam', 'adamw' or 'muon'");
