@@ -16,6 +16,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The feed](feed.md) | How a uniform, repeatable sample is drawn from the tables |
 | [Dealing copies](dealing-copies.md) | How batches stay uniform when rows repeat |
 | [Unseen and wild values](unseen-and-wild-values.md) | What a model does with what training never saw |
+| [Bins, crosses and rare keys](bins-and-rare-keys.md) | How the default model draws level with boosted trees |
 | [Equal bits within a release](equal-bits-within-a-release.md) | What an upgrade keeps, and which code that let go |
 | [A sparse spool](sparse-spool.md) | How the sample stays as small as its rows, and why one scan serves every pass |
 | [Large joins in slices](source-slices.md) | How a source is read when its joins are far larger than memory |

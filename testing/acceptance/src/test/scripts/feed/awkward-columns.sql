@@ -9,7 +9,7 @@ SELECT column_name, inputs, warning FROM ac_named.input_columns;
 > kg | 1 | It is numbers but for 'NA', and so is read as text; load it with --null, or select try_cast(kg AS double)
 > reference | 1 | Nearly every key occurs only once, so the model can only memorise them; leave it out, or make it the id
 > depot | 41 | NULL
-> width | 1 | Values such as 1000000000 lie far from all others, and count as 13.6
+> width | 11 | Values such as 1000000000 lie far from all others, and count as 13.6
 > recalled | 1 | It hardly varies, so nothing can be learned from it
 > fee | 1 | It hardly varies, so nothing can be learned from it
 > delay | 2 | NULL

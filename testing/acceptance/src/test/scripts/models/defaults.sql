@@ -4,7 +4,7 @@
 -- verbose
 CREATE MODEL price WITH (label = 'extendedprice', task = 'regression') AS SELECT quantity, extendedprice FROM tpch.tiny.lineitem;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
-> quantity | double | feature | number, less 25.53 and divided by 14.41 | 1 | 0.0 | NULL | NULL
+> quantity | double | feature | number, less 25.53 and divided by 14.41, and in 50 bins | 51 | 0.0 | NULL | NULL
 > extendedprice | double | label | quantity, less 35770 and divided by 21840 | 0 | 0.0 | NULL | NULL
 -- quiet
 TRAIN MODEL price FOR 300 ITERATIONS;
@@ -31,7 +31,7 @@ AS SELECT orderkey, custkey, shippriority, orderdate, nullif(orderstatus, 'F') A
    FROM tpch.tiny.orders;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
 > orderkey | bigint | id | not an input | 0 | 0.0 | NULL | NULL
-> custkey | bigint | feature | number, less 755.4 and divided by 434.8 | 1 | 0.0 | NULL | It looks like a key but is read as a quantity; name it in embed, cast it to varchar, or make it the id
+> custkey | bigint | feature | number, less 755.4 and divided by 434.8, and in 29 bins | 30 | 0.0 | NULL | It looks like a key but is read as a quantity; name it in embed, cast it to varchar, or make it the id
 > shippriority | integer | feature | number, held at 0 | 1 | 0.0 | NULL | It has only one value, so nothing can be learned from it
 > orderdate | date | feature | waves of the week, year | 4 | 0.0 | NULL | NULL
 > status | varchar(1) | feature | one of 3 categories, with (other); NULL is flagged | 4 | 0.48693333333333333 | 0.0 | NULL
@@ -51,13 +51,13 @@ FROM (SELECT 100 * a + b AS id, TIMESTAMP '2026-01-01 00:00' + (100 * a + b) * I
 CREATE MODEL bounded WITH (label = 'late') AS SELECT * FROM flights WHERE month(at) <= 3;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
 > at | timestamp(3) | feature | waves of the day, week | 4 | 0.0 | NULL | NULL
-> gate | bigint | feature | number, less 2.999 and divided by 2 | 1 | 0.0 | NULL | NULL
+> gate | bigint | feature | number, less 2.999 and divided by 2, and in 7 bins | 8 | 0.0 | NULL | NULL
 > late | boolean | label | one of 2 classes | 0 | 0.0 | NULL | NULL
 -- verbose
 CREATE MODEL trending WITH (label = 'late', extrapolate_dates = true) AS SELECT * FROM flights WHERE month(at) <= 3;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
 > at | timestamp(3) | feature | time line, and waves of the day, week, year | 7 | 0.0 | NULL | Later dates lie beyond all that were learned; check the model with a holdout of the latest dates
-> gate | bigint | feature | number, less 2.999 and divided by 2 | 1 | 0.0 | NULL | NULL
+> gate | bigint | feature | number, less 2.999 and divided by 2, and in 7 bins | 8 | 0.0 | NULL | NULL
 > late | boolean | label | one of 2 classes | 0 | 0.0 | NULL | NULL
 -- quiet
 TRAIN MODEL bounded FOR 500 ITERATIONS;
@@ -67,7 +67,7 @@ CREATE VIEW june AS SELECT * FROM flights WHERE month(at) = 6;
 SELECT (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'bounded', input => TABLE(june)))) AS bounded,
        (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'trending', input => TABLE(june)))) AS trending;
 > bounded | trending
-> 0.2 | 0.0
+> 0.2 | 0.1
 DROP MODEL bounded;
 DROP MODEL trending;
 

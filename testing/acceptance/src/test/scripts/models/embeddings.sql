@@ -38,9 +38,16 @@ SHOW CREATE MODEL keyed;
 SELECT position, column_name, category FROM keyed.inputs ORDER BY position;
 > position | column_name | category
 > 0 | weight | NULL
-> 1 | customer | (no key)
-> 2 | port | (no key)
-> 3 | tags | (no key)
+> 1 | weight | near 0.0
+> 2 | weight | near 1.0
+> 3 | weight | near 2.0
+> 4 | weight | near 3.0
+> 5 | weight | near 4.0
+> 6 | weight | near 5.0
+> 7 | weight | near 6.0
+> 8 | customer | (no key)
+> 9 | port | (no key)
+> 10 | tags | (no key)
 
 -- quiet
 TRAIN MODEL keyed TO VERSION 200 WITH (commit_every = 7);
@@ -91,7 +98,7 @@ TRAIN MODEL keyed_again TO VERSION 200 WITH (nodes = 2);
 SELECT a.fingerprint, a.fingerprint = b.fingerprint AS alike, a.bytes = b.bytes AS as_large
 FROM keyed.versions a JOIN keyed_again.versions b USING (version) WHERE version = 200;
 > fingerprint | alike | as_large
-> 14018a646770c5da | true | true
+> 9282c044096a21fc | true | true
 
 SELECT count(*) AS alike FROM keyed.embeddings a JOIN keyed_again.embeddings b USING (layer, key_id)
 WHERE to_array(a.block) = to_array(b.block);

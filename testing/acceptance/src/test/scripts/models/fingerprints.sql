@@ -3,7 +3,7 @@
 CREATE TABLE examples AS SELECT * FROM TABLE(generate_examples(rows => 3000, inputs => 20, classes => 4, seed => 3));
 > changed: 3000
 
-CREATE MODEL pinned_classifier WITH (label = 'label', hidden = ARRAY[37, 19], dropout = 0.1, batch_size = 64, seed = 11, optimizer = 'adam')
+CREATE MODEL pinned_classifier WITH (label = 'label', hidden = ARRAY[37, 19], dropout = 0.1, batch_size = 64, seed = 11, optimizer = 'adam', max_bins = 0)
 AS SELECT signal, x1, x2, CAST(account % 5 AS VARCHAR) AS branch, label FROM examples;
 
 -- quiet

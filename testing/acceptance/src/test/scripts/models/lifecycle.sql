@@ -34,9 +34,17 @@ SHOW CREATE MODEL lifecycle;
 SELECT position, column_name, category FROM lifecycle.inputs ORDER BY position;
 > position | column_name | category
 > 0 | x | NULL
-> 1 | flag | false
-> 2 | flag | true
-> 3 | flag | (other)
+> 1 | x | near -0.9802515835834019
+> 2 | x | near -0.8268625876027196
+> 3 | x | near -0.5587640495890891
+> 4 | x | near -0.19344381715900788
+> 5 | x | near 0.2021203593127912
+> 6 | x | near 0.5660330877786267
+> 7 | x | near 0.8318082081799767
+> 8 | x | near 0.9802575443188444
+> 9 | flag | false
+> 10 | flag | true
+> 11 | flag | (other)
 SELECT (SELECT count(*) FROM lifecycle.weights) AS blocks, (SELECT count(*) FROM lifecycle.versions) AS versions;
 > blocks | versions
 > 0 | 0
@@ -72,15 +80,15 @@ SELECT version, layer, count(*) AS blocks, max(row_offset + matrix_rows(block)) 
        max(col_offset + matrix_cols(block)) AS outputs, sum(matrix_rows(block) * matrix_cols(block)) AS elements
 FROM lifecycle.weights GROUP BY 1, 2 ORDER BY 2;
 > version | layer | blocks | inputs | outputs | elements
-> 10 | 1 | 3 | 4 | 37 | 148
+> 10 | 1 | 3 | 12 | 37 | 444
 > 10 | 2 | 3 | 37 | 1 | 37
 > 10 | 3 | 2 | 1 | 19 | 19
 > 10 | 4 | 2 | 19 | 2 | 38
 SELECT row_block, col_block, row_offset, col_offset, matrix_rows(block), matrix_cols(block)
 FROM lifecycle.weights WHERE layer = 1 AND col_offset > 0 ORDER BY col_block;
 > row_block | col_block | row_offset | col_offset | _col4 | _col5
-> 0 | 1 | 0 | 16 | 4 | 16
-> 0 | 2 | 0 | 32 | 4 | 5
+> 0 | 1 | 0 | 16 | 12 | 16
+> 0 | 2 | 0 | 32 | 12 | 5
 SELECT parameter, moment, count(*) FROM lifecycle.optimizer_state WHERE moment = 2 GROUP BY 1, 2 ORDER BY 1;
 > parameter | moment | _col2
 > biases | 2 | 7
@@ -141,7 +149,7 @@ WITH cells AS (
 SELECT count(*) AS weights, bool_and(versions = 2 AND distinct_values = 1) AS unchanged_at_rate_0
 FROM (SELECT count(*) AS versions, count(DISTINCT value) AS distinct_values FROM cells GROUP BY layer, i, j);
 > weights | unchanged_at_rate_0
-> 242 | true
+> 538 | true
 
 -- A model outlives its source, but cannot be trained without it.
 DROP TABLE points;

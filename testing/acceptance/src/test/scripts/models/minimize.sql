@@ -107,6 +107,7 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
 >     standardize = true,
 >     standardize_label = true,
 >     extrapolate_dates = false,
+>     max_bins = 512,
 >     keep_versions = 3,
 >     keep_jobs = 7,
 >     geometry = 'block = 128')

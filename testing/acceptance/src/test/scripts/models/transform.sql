@@ -10,8 +10,8 @@ CREATE MODEL derived WITH (label = 'fast', hidden = ARRAY[8], learning_rate = 0.
 TRANSFORM (ln(km / hours) AS pace, noise, transform(stops, stop -> lower(stop) || CAST(id % 2 AS varchar)) AS stops, fast)
 AS SELECT * FROM legs;
 > column_name | type | role | encoding | inputs | null_share | other_share | warning
-> pace | double | feature | number, less 3.882 and divided by 0.8516 | 1 | 0.0 | NULL | NULL
-> noise | double | feature | number, less -0.00003864 and divided by 0.7071 | 1 | 0.0 | NULL | NULL
+> pace | double | feature | number, less 3.882 and divided by 0.8516, and in 10 bins | 11 | 0.0 | NULL | NULL
+> noise | double | feature | number, less -0.00003864 and divided by 0.7071, and in 10 bins | 11 | 0.0 | NULL | NULL
 > stops | array(varchar) | feature | bag of 4 terms, and (other) | 6 | 0.0 | 0.0 | NULL
 > fast | boolean | label | one of 2 classes | 0 | 0.0 | NULL | NULL
 

@@ -22,6 +22,7 @@ import picocli.CommandLine;
             SmallJobs.class,
             Flights.class,
             Learning.class,
+            BesideTrees.class,
             Planning.class,
             Simulate.class,
             ReportCommand.class,

@@ -114,7 +114,7 @@ final class SmallJobs implements Runnable {
         try (var peer = new SinglePeer(sql, network.peerColumns, "examples", Optional.empty())) {
             for (int repeat = 0; repeat < repeats; repeat++) {
                 double creating = seconds(sql, """
-                        CREATE OR REPLACE MODEL small WITH (label = 'label', id = 'id', hidden = ARRAY%s, batch_size = %d, seed = 1)
+                        CREATE OR REPLACE MODEL small WITH (label = 'label', id = 'id', hidden = ARRAY%s, batch_size = %d, max_bins = 0, seed = 1)
                         AS SELECT %s FROM examples""".formatted(network.hidden, network.batch, network.source));
                 double expected = Json.read((String) sql.value("EXPLAIN (FORMAT JSON) " + train), JsonNode.class)
                         .path("expected_seconds")

@@ -236,7 +236,7 @@ final class Training implements Callable<Integer> {
             if (prepareOnly) {
                 return 0;
             }
-            timed("CREATE MODEL", () -> sql.execute(createModel(table, !skipZeros && !isOlder(sql))));
+            timed("CREATE MODEL", () -> executeWithoutBins(sql, createModel(table, !skipZeros && !isOlder(sql))));
             String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
             String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
             double elapsed = timed(
@@ -284,6 +284,18 @@ final class Training implements Callable<Integer> {
                 modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
                 terms > 0 ? ", account, terms" : "",
                 table);
+    }
+
+    /** The job has one input for each number, as its peers do. A cluster that refuses the option has no bins anyway. */
+    private static long executeWithoutBins(Sql sql, String create) {
+        try {
+            return sql.execute(create.replaceFirst("WITH \\(", "WITH (max_bins = 0, "));
+        } catch (Sql.Failure e) {
+            if (e.getMessage().contains("'max_bins'")) {
+                return sql.execute(create);
+            }
+            throw e;
+        }
     }
 
     private int report(Sql sql, double elapsed) {

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param sampleWeight the column that says how much each row counts in the loss
  * @param exactHashes false if its holdout was split by rounded decimals and timestamps, and with all copies of a row on one side.
  *     Such a model is not trained where that would move a row
+ * @param crosses the sparse inputs that follow those of the embedded features
  */
 public record Encoding(
         List<Feature> features,
@@ -33,7 +34,8 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
-        boolean exactHashes) {
+        boolean exactHashes,
+        List<Cross> crosses) {
     /** The category that stands for rare and unseen values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -55,12 +57,13 @@ public record Encoding(
      * A row of {@code m.inputs}. A value x is fed as {@code (x - mean) / scale}.
      *
      * @param position from 0, like a weight's row offset
-     * @param category the value, term, element (from 1) or cycle that this input stands for
+     * @param category the value, term, element (from 1), knot or cycle that this input stands for
      */
     public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
 
     public Encoding {
         reports = Objects.requireNonNullElse(reports, List.of());
+        crosses = Objects.requireNonNullElse(crosses, List.of());
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
@@ -75,7 +78,8 @@ public record Encoding(
                 exampleBytes,
                 reports,
                 sampleWeight,
-                exactHashes);
+                exactHashes,
+                crosses);
     }
 
     public Encoding withReports(List<ColumnReport> others) {
@@ -90,7 +94,8 @@ public record Encoding(
                 exampleBytes,
                 others,
                 sampleWeight,
-                exactHashes);
+                exactHashes,
+                crosses);
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -116,12 +121,28 @@ public record Encoding(
                 .toList();
     }
 
+    /** What each sparse input is called. */
+    public List<String> keyNames() {
+        return Stream.concat(
+                        embedded().stream().map(Feature::column),
+                        crosses.stream().map(Cross::name))
+                .toList();
+    }
+
+    public List<Feature> featuresOf(Cross cross) {
+        return cross.columns().stream()
+                .flatMap(column ->
+                        features.stream().filter(feature -> feature.column().equals(column)))
+                .toList();
+    }
+
     /** About how many of an example's inputs are not zero. The terms of all bags follow from the bytes that they take. */
     public int typicalNonZeros() {
         int bytesWithoutTerms = Float.BYTES
                 + features.stream().mapToInt(feature -> feature.spooledBytes(0)).sum();
         int others = features.stream()
                 .mapToInt(feature -> switch (feature) {
+                    case Feature.Numeric numeric when numeric.bins().isPresent() -> 3;
                     case Feature.Category _ -> 1;
                     case Feature.Bag _ -> 0;
                     default -> feature.width();
@@ -153,7 +174,18 @@ public record Encoding(
     /** The form in which an encoding leaves the database. The count of the stored rows includes those that a view hides. */
     public Encoding withoutStoredRows() {
         return new Encoding(
-                features, target, id, rows, skippedRows, 0, holdout, exampleBytes, reports, sampleWeight, exactHashes);
+                features,
+                target,
+                id,
+                rows,
+                skippedRows,
+                0,
+                holdout,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                exactHashes,
+                crosses);
     }
 
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
@@ -191,7 +223,8 @@ public record Encoding(
                 exampleBytes,
                 other.reports,
                 sampleWeight,
-                exactHashes);
+                exactHashes,
+                crosses);
     }
 
     private List<String> outline() {
@@ -201,6 +234,7 @@ public record Encoding(
         embedded()
                 .forEach(feature -> outline.add(
                         "keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
+        crosses.forEach(cross -> outline.add("cross " + cross.name()));
         if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
             outline.add("classes " + classes.values());
         }
@@ -211,9 +245,10 @@ public record Encoding(
         List<Input> inputs = new ArrayList<>();
         for (Feature feature : features) {
             switch (feature) {
-                case Feature.Numeric(var column, var scaling, boolean flagsNull) -> {
+                case Feature.Numeric(var column, var scaling, boolean flagsNull, var bins) -> {
                     addScaled(inputs, column, Optional.empty(), scaling);
                     addPlain(inputs, column, flagsNull ? List.of(NULL) : List.of());
+                    bins.ifPresent(some -> addBins(inputs, column, some));
                 }
                 case Feature.Moment moment -> {
                     if (!moment.cyclesOnly()) {
@@ -261,6 +296,12 @@ public record Encoding(
 
     private static void addScaled(List<Input> inputs, String column, Optional<String> category, Scaling scaling) {
         inputs.add(new Input(inputs.size(), column, category, scaling.mean(), scaling.scale()));
+    }
+
+    private static void addBins(List<Input> inputs, String column, Bins bins) {
+        for (double knot : bins.knots()) {
+            inputs.add(new Input(inputs.size(), column, Optional.of("near " + knot), 0, 1 / bins.height()));
+        }
     }
 
     private static void addPlain(List<Input> inputs, String column, List<String> categories) {

@@ -21,4 +21,11 @@ public record EncodingOptions(
         InputOptions inputs,
         boolean embedsWideText,
         Optional<String> sampleWeight,
-        double maskRate) {}
+        double maskRate) {
+    private static final int RARE_KEY_ROWS_DEFAULT = 8;
+
+    /** See {@link Feature.Embedded}. By default, a model that hides nothing else does not hide rare keys either. */
+    public int rareRows() {
+        return inputs.rareKeyRows().orElse(maskRate > 0 ? RARE_KEY_ROWS_DEFAULT : 0);
+    }
+}

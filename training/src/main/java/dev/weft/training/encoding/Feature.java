@@ -49,6 +49,7 @@ public sealed interface Feature {
      */
     default int spooledBytes(long terms) {
         return switch (this) {
+            case Numeric numeric when numeric.bins().isPresent() -> 2 * Float.BYTES;
             case Category _ -> 2;
             case Bag _ -> 1 + SPOOLED_TERM_BYTES * (int) Math.min(terms, width());
             case Moment _ -> Double.BYTES;
@@ -121,11 +122,38 @@ public sealed interface Feature {
         }
     }
 
-    /** @param flagsNull whether a second input is 1 where the number is missing */
-    record Numeric(String column, Scaling scaling, boolean flagsNull) implements Feature {
+    /**
+     * The scaled number, perhaps a flag, and perhaps its bins.
+     *
+     * @param flagsNull whether a second input is 1 where the number is missing, which is then in no bin
+     */
+    record Numeric(String column, Scaling scaling, boolean flagsNull, Optional<Bins> bins) implements Feature {
         @Override
         public int width() {
+            return binsStart() + bins.map(some -> some.knots().size()).orElse(0);
+        }
+
+        private int binsStart() {
             return flagsNull ? 2 : 1;
+        }
+
+        /** The {@linkplain Bins#placeOf place} of a number that has bins, or NaN if it is flagged as missing. */
+        public float placeOf(double number) {
+            return Double.isFinite(number)
+                    ? bins.orElseThrow().placeOf(number)
+                    : flagsNull ? Float.NaN : bins.orElseThrow().placeOf(scaling.fill());
+        }
+
+        /** Gives the inputs of a number that has bins. */
+        public void expand(float scaled, float place, int offset, InputConsumer inputs) {
+            if (scaled != 0) {
+                inputs.accept(offset, scaled);
+            }
+            if (Float.isNaN(place)) {
+                inputs.accept(offset + 1, 1);
+            } else {
+                bins.orElseThrow().expand(place, offset + binsStart(), inputs);
+            }
         }
     }
 
@@ -262,6 +290,7 @@ public sealed interface Feature {
      * @param perRow about how many a row had
      * @param weights for a bag; empty if its weights are fed as they are
      * @param nullRate the part of the {@code maskRate} in which a row counts as having no key
+     * @param rareRows after the first pass, a key with this many rows is hidden in half of them, and a rarer one in more. 0 hides none
      */
     record Embedded(
             String column,
@@ -272,7 +301,8 @@ public sealed interface Feature {
             int perRow,
             Optional<KeyWeights> weights,
             double maskRate,
-            double nullRate)
+            double nullRate,
+            int rareRows)
             implements Feature {
         @Override
         public int width() {

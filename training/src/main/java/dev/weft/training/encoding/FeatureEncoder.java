@@ -26,6 +26,7 @@ public final class FeatureEncoder {
 
     private final List<Binding> bindings = new ArrayList<>();
     private final List<Feature.Embedded> embedded;
+    private final List<CrossEncoder> crosses;
     private final List<SourceColumn> columns;
     private final float[] encoded;
 
@@ -39,6 +40,9 @@ public final class FeatureEncoder {
         }
         encoded = new float[offset];
         embedded = encoding.embedded();
+        crosses = encoding.crosses().stream()
+                .map(cross -> new CrossEncoder(encoding, cross, columns))
+                .toList();
         this.columns = columns;
     }
 
@@ -61,6 +65,9 @@ public final class FeatureEncoder {
 
     /** Some rows of a sparse input, followed by empty ones up to a count. */
     public SparseRows encodeKeys(int input, RowPage rowPage, int[] rows, int rowCount) {
+        if (input >= embedded.size()) {
+            return crosses.get(input - embedded.size()).encode(rowPage, rows, rowCount);
+        }
         Feature.Embedded feature = embedded.get(input);
         return new KeyEncoder(feature)
                 .encode(rowPage.column(SourceColumn.positionOf(feature.column(), columns)), rows, rowCount);
@@ -98,6 +105,16 @@ public final class FeatureEncoder {
 
     public static Writer writer(Feature feature) {
         return switch (feature) {
+            case Feature.Numeric numeric
+            when numeric.bins().isPresent() ->
+                (cells, row, into, offset) -> {
+                    double value = cells.numberOrNaN(row);
+                    numeric.expand(
+                            numeric.scaling().apply(value),
+                            numeric.placeOf(value),
+                            offset,
+                            (position, input) -> into[position] = input);
+                };
             case Feature.Numeric numeric ->
                 (cells, row, into, offset) -> {
                     double value = cells.numberOrNaN(row);

@@ -1,6 +1,7 @@
 package dev.weft.training.encoding;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,6 +14,9 @@ import java.util.TreeMap;
  * @param groups columns that a program reads under a name of their own
  * @param maxCategories if it is set, no column is embedded for having too many values
  * @param maskRate see {@link Feature#maskRate}
+ * @param maxBins the most {@link Bins} that a number gets
+ * @param crosses the columns of each {@link Cross}
+ * @param rareKeyRows see {@link Feature.Embedded}
  */
 public record InputOptions(
         List<String> embed,
@@ -20,20 +24,49 @@ public record InputOptions(
         SortedMap<String, List<String>> groups,
         Optional<Integer> maxCategories,
         Optional<Integer> maxTerms,
-        Optional<Double> maskRate) {
+        Optional<Double> maskRate,
+        int maxBins,
+        List<List<String>> crosses,
+        Optional<Integer> rareKeyRows) {
     public static final InputOptions NONE = new InputOptions(
-            List.of(), Optional.empty(), new TreeMap<>(), Optional.empty(), Optional.empty(), Optional.empty());
+            List.of(),
+            Optional.empty(),
+            new TreeMap<>(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            0,
+            List.of(),
+            Optional.empty());
 
     public static final int CATEGORIES_DEFAULT = 256;
     public static final int TERMS_DEFAULT = 2048;
     public static final double MASK_RATE_DEFAULT = 0.02;
 
+    public InputOptions {
+        crosses = Objects.requireNonNullElse(crosses, List.of());
+    }
+
+    public int sparseInputs() {
+        return embed.size() + crosses.size();
+    }
+
     /** These options without the length of a vector, for a program that states that length itself. */
     public InputOptions withoutEmbeddingSize() {
-        return new InputOptions(embed, Optional.empty(), groups, maxCategories, maxTerms, maskRate);
+        return new InputOptions(
+                embed, Optional.empty(), groups, maxCategories, maxTerms, maskRate, maxBins, crosses, rareKeyRows);
     }
 
     public InputOptions masking(double rate) {
-        return new InputOptions(embed, embeddingSize, groups, maxCategories, maxTerms, Optional.of(rate));
+        return new InputOptions(
+                embed,
+                embeddingSize,
+                groups,
+                maxCategories,
+                maxTerms,
+                Optional.of(rate),
+                maxBins,
+                crosses,
+                rareKeyRows);
     }
 }

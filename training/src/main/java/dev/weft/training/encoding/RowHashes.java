@@ -14,6 +14,11 @@ public final class RowHashes {
         return mix(mix(hash + STEP) ^ value);
     }
 
+    /** A number from 0 to 1, as if drawn at random. */
+    public static double chance(long hash, long value) {
+        return (combine(hash, value) >>> 11) * 0x1p-53;
+    }
+
     /** The hash of each row's values. Different rows can share one, so it may place rows but must not merge them. */
     public static long[] ofEach(RowPage page) {
         long[] contents = new long[page.size()];

@@ -11,19 +11,32 @@ import java.util.SortedMap;
 
 /** Reads and prints the {@link InputOptions}. */
 final class InputOptionValues {
-    static final List<String> NAMES =
-            List.of("embed", "embedding_size", "inputs", "max_categories", "max_terms", "mask_rate");
+    static final List<String> NAMES = List.of(
+            "embed",
+            "embedding_size",
+            "inputs",
+            "max_categories",
+            "max_terms",
+            "mask_rate",
+            "max_bins",
+            "crosses",
+            "rare_key_rows");
 
     private static final int EMBEDDING_SIZE_DEFAULT = 16;
     private static final int EMBEDDING_SIZE_MAX = 4096;
     private static final int VALUES_MAX = 1 << 16;
+    private static final int BINS_DEFAULT = 512;
+    private static final int BINS_MAX = 4096;
+    private static final int RARE_KEY_ROWS_MAX = 1000;
 
     /** The names that a group of inputs cannot have: the tables of the batch, and the stems of the names of their widths. */
     private static final Set<String> TAKEN = Set.of("features", "feature", "labels", "label", "class_weights", "keys");
 
     private InputOptionValues() {}
 
-    static InputOptions from(OptionValues values, boolean ownProgram) {
+    /** @param network empty if the model brings its own program */
+    static InputOptions from(OptionValues values, Optional<ModelOptions.Network> network, boolean standardize) {
+        boolean ownProgram = network.isEmpty();
         if (ownProgram && values.has("embedding_size")) {
             throw invalid("Option 'embedding_size' describes the standard network, which USING RECURSIVE replaces");
         }
@@ -43,9 +56,19 @@ final class InputOptionValues {
                         name);
             }
         }
+        // A cross gives each combination of some columns a vector. It is off because only the user knows which columns
+        // matter together. Name those that identify something, as two airports do a route. See
+        // journal/bins-and-rare-keys.md.
+        List<List<String>> crosses = values.combinations("crosses");
+        int maxBins = values.whole("max_bins", 0, BINS_MAX).orElse(defaultBins(network, standardize));
+        if (maxBins > 0 && !standardize) {
+            throw invalid("Option 'max_bins' needs standardize = true");
+        }
         return new InputOptions(
                 embed,
-                ownProgram || embed.isEmpty() ? size : Optional.of(size.orElse(EMBEDDING_SIZE_DEFAULT)),
+                ownProgram || (embed.isEmpty() && crosses.isEmpty())
+                        ? size
+                        : Optional.of(size.orElse(EMBEDDING_SIZE_DEFAULT)),
                 groups,
                 // This keeps text of many values as a category of its commonest ones, in place of learned vectors; no
                 // gain was measured. It is off because a category cannot tell the other values apart, or learn a new
@@ -53,11 +76,20 @@ final class InputOptionValues {
                 // docs/embeddings.md for the option.
                 values.count("max_categories", VALUES_MAX),
                 values.count("max_terms", VALUES_MAX),
-                values.number("mask_rate", rate -> rate >= 0 && rate < 0.5, "at least 0 and below 0.5"));
+                values.number("mask_rate", rate -> rate >= 0 && rate < 0.5, "at least 0 and below 0.5"),
+                maxBins,
+                crosses,
+                values.whole("rare_key_rows", 0, RARE_KEY_ROWS_MAX));
+    }
+
+    /** A model without hidden layers is meant to be linear, and a program of its own may rely on one input for each number. */
+    private static int defaultBins(Optional<ModelOptions.Network> network, boolean standardize) {
+        return standardize && network.filter(shape -> !shape.hidden().isEmpty()).isPresent() ? BINS_DEFAULT : 0;
     }
 
     /** Adds the options that are set. */
-    static void addTo(Map<String, Object> values, InputOptions options) {
+    static void addTo(Map<String, Object> values, ModelOptions model) {
+        InputOptions options = model.inputs();
         if (!options.embed().isEmpty()) {
             values.put("embed", options.embed());
         }
@@ -68,5 +100,11 @@ final class InputOptionValues {
         options.maxCategories().ifPresent(most -> values.put("max_categories", (long) most));
         options.maxTerms().ifPresent(most -> values.put("max_terms", (long) most));
         options.maskRate().ifPresent(rate -> values.put("mask_rate", rate));
+        if (options.maxBins() != defaultBins(model.network(), model.standardize())) {
+            values.put("max_bins", (long) options.maxBins());
+        }
+        if (!options.crosses().isEmpty()) {
+            values.put("crosses", options.crosses());
+        }
     }
 }

@@ -143,11 +143,12 @@ public record ModelOptions(
         Task task = values.choice("task", Task.class).orElse(Task.CLASSIFICATION);
         boolean standardize = values.flag("standardize").orElse(true);
         boolean minimizes = !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has);
+        Optional<Network> network = ownProgram ? Optional.empty() : Optional.of(network(values, batchSize));
         ModelOptions options = new ModelOptions(
                 values.text("label"),
                 values.text("id"),
                 task,
-                ownProgram ? Optional.empty() : Optional.of(network(values, batchSize)),
+                network,
                 minimizes ? Optional.of(OptimizerOptions.from(values, batchSize)) : Optional.empty(),
                 OptimizerOptions.learningRate(values, minimizes),
                 batchSize,
@@ -162,7 +163,7 @@ public record ModelOptions(
                 // it on for a trend that lasts, and check it with a holdout of the latest dates. See
                 // journal/published-versions.md.
                 !values.flag("extrapolate_dates").orElse(false),
-                InputOptionValues.from(values, ownProgram),
+                InputOptionValues.from(values, network, standardize),
                 ValidationOptions.from(values, batchSize),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 PublishingOptions.from(values),
@@ -202,7 +203,7 @@ public record ModelOptions(
     }
 
     private static Network network(OptionValues values, int batchSize) {
-        List<Integer> hidden = values.widths("hidden").orElse(List.of(128));
+        List<Integer> hidden = values.widths("hidden").orElse(List.of(128, 128));
         Optimization optimization = OptimizerOptions.from(values, batchSize);
         return new Network(
                 hidden,
@@ -244,7 +245,7 @@ public record ModelOptions(
             values.put("standardize_label", standardizeLabel);
         }
         values.put("extrapolate_dates", !boundedDates);
-        InputOptionValues.addTo(values, inputs);
+        InputOptionValues.addTo(values, this);
         validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
         publishing.addTo(values);
@@ -357,6 +358,6 @@ public record ModelOptions(
                 shape.design,
                 optimization.orElseThrow(),
                 new StandardNetwork.Embedding(
-                        inputs.embed().size(), inputs.embeddingSize().orElse(0)))));
+                        inputs.sparseInputs(), inputs.embeddingSize().orElse(0)))));
     }
 }

@@ -154,6 +154,16 @@ public final class OptionValues {
                         .orElseThrow(() -> mustBe(name, "an array of column names, such as ARRAY['customer_id']")));
     }
 
+    /** Reads arrays of two or more names each. */
+    public List<List<String>> combinations(String name) {
+        String expected = "an array of arrays of two or more columns, such as ARRAY[ARRAY['origin', 'destination']]";
+        List<?> given = get(name, List.class, expected).orElse(List.of());
+        return given.stream()
+                .map(value ->
+                        namesIn(value).filter(names -> names.size() > 1).orElseThrow(() -> mustBe(name, expected)))
+                .toList();
+    }
+
     public SortedMap<String, List<String>> groups(String name) {
         String expected =
                 "a map from names to arrays of columns, such as MAP(ARRAY['cargo'], ARRAY[ARRAY['weight', 'volume']])";

@@ -208,7 +208,7 @@ public final class Scorer {
                     .toArray();
             int[] rows = Arrays.copyOf(next, encoder.rowsToEncodeAtOnce(rowPage, next));
             slots.forEach((input, slot) -> counts.merge(
-                    encoding.embedded().get(input).column(),
+                    encoding.keyNames().get(input),
                     weights.vectors().rowsOfUnknownKeys(slot, encoder.encodeKeys(input, rowPage, rows, rows.length)),
                     Long::sum));
             first += rows.length;

@@ -108,6 +108,22 @@ final class ExchangeTest {
         }
     }
 
+    /** The parts are a category, a key and a number, with NULLs and with values that training has not met. */
+    @Test
+    void crossesAreComputedInOnnx() throws OrtException {
+        String key = "if(id % 5 > 0, id % if(id > 900, 5, 3) - 1)";
+        String size = "if(id = 999, 9223372036854775807, id % 9 - 4) + if(id % 100 > 0 OR id <= 900, 0)";
+        sql.execute("""
+                CREATE MODEL crossing WITH (label = 'kind', embed = ARRAY['shelf'], hidden = ARRAY[9], learning_rate = 0.05,
+                    crosses = ARRAY[ARRAY['colour', 'SIZE', 'shelf'], ARRAY['shelf', 'fragile']])
+                TRANSFORM (colour, fragile, %s AS shelf, %s AS size, kind) AS SELECT id, colour, fragile, kind FROM things WHERE id <= 900""".formatted(key, size));
+        sql.execute("TRAIN MODEL crossing FOR 6 ITERATIONS");
+        Map<String, Object> inputs = rawColumns();
+        inputs.put("shelf", longs(column("coalesce(%s, -9223372036854775808)".formatted(key))));
+        inputs.put("size", doubles(column("CAST(%s AS double)".formatted(size))));
+        assertSameClasses(OnnxFile.run(export("crossing", "crossing.onnx"), inputs), predict("crossing", ""));
+    }
+
     /** After id 900 there are keys that training has not met. */
     @Test
     void vectorsGoToOnnxAndComeBackFromSafetensors() throws OrtException {

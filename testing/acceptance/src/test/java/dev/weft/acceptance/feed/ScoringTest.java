@@ -26,7 +26,7 @@ final class ScoringTest {
                         FROM TABLE(sequence(%d, %d)) AS numbers(n))
                     """.formatted(from + 1, from + 1000));
         }
-        String options = "hidden = ARRAY[150, 9], batch_size = 64, learning_rate = 0.01";
+        String options = "hidden = ARRAY[150, 9], max_bins = 0, batch_size = 64, learning_rate = 0.01";
         sql.execute("CREATE MODEL sc_band WITH (label = 'band', dropout = 0.2, %s) AS SELECT x, y, band FROM points"
                 .formatted(options));
         sql.execute(

@@ -17,7 +17,7 @@ record Trainee(Client client, String name) {
                 "CREATE TABLE IF NOT EXISTS analysts_examples AS SELECT * FROM TABLE(generate_examples(rows => 100000))");
         sql.execute("""
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', task = 'classification', hidden = ARRAY%s, optimizer = 'sgd',
-                    learning_rate = 0.003, batch_size = %d, keep_versions = 10)
+                    learning_rate = 0.003, batch_size = %d, max_bins = 0, keep_versions = 10)
                 AS SELECT id, signal, x1, x2, x3, label FROM analysts_examples""".formatted(name, Collections.nCopies(layers, width), batch));
         sql.execute("TRAIN MODEL " + name + " TO VERSION 1");
         return new Trainee(client, name);

@@ -47,7 +47,7 @@ public record Freight(double millions, long customers, long lanes, long seed) {
     public long createModel(Sql sql, String... options) {
         return sql.execute("""
                 CREATE OR REPLACE MODEL freight WITH (label = 'was_late', id = 'shipment_id', hidden = ARRAY%s, batch_size = %d,
-                    embed = ARRAY['customer_id', 'lane_id'], embedding_size = %d, seed = %d%s)
+                    embed = ARRAY['customer_id', 'lane_id'], embedding_size = %d, max_bins = 0, seed = %d%s)
                 AS SELECT * FROM %s""".formatted(
                         HIDDEN,
                         BATCH,

@@ -61,7 +61,8 @@ record Statements(World world, Boot gateway) {
                     0,
                     List.of(),
                     Optional.empty(),
-                    false);
+                    false,
+                    List.of());
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();

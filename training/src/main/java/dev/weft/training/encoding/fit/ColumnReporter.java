@@ -73,7 +73,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
         } else if (nullShare(position) > NULL_SHARE_MAX) {
             warnings.add("Most rows are NULL");
         }
-        if (feature instanceof Feature.Numeric(var _, var scaling, var _) && !scaling.isConstant()) {
+        if (feature instanceof Feature.Numeric(var _, var scaling, var _, var _) && !scaling.isConstant()) {
             wildValue(position, scaling)
                     .ifPresent(wild -> warnings.add("Values such as %s lie far from all others, and count as %s"
                             .formatted(rounded(wild), rounded(Math.clamp(wild, scaling.low(), scaling.high())))));
@@ -139,7 +139,13 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
 
     private static String describe(Feature feature) {
         return switch (feature) {
-            case Feature.Numeric numeric -> describe("number", numeric.scaling()) + flag(numeric.flagsNull());
+            case Feature.Numeric numeric ->
+                describe("number", numeric.scaling())
+                        + numeric.bins()
+                                .map(bins -> ", and in %d bins"
+                                        .formatted(bins.knots().size()))
+                                .orElse("")
+                        + flag(numeric.flagsNull());
             case Feature.Moment moment ->
                 (moment.cyclesOnly() ? "" : "time line, and ") + "waves of the "
                         + moment.cycles().stream()
@@ -232,7 +238,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
 
     private boolean isHeldConstant(int position, Feature feature) {
         return switch (feature) {
-            case Feature.Numeric(var _, var scaling, boolean flagsNull) ->
+            case Feature.Numeric(var _, var scaling, boolean flagsNull, var _) ->
                 !flagsNull
                         && (scaling.isConstant()
                                 || profile.summary(position).numbers().stream()

@@ -6,7 +6,6 @@ import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -14,9 +13,20 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Which of a source's columns is the label, which the id and which the sample weight, and so which are features. */
+/**
+ * Which of a source's columns is the label, which the id and which the sample weight, and so which are features.
+ *
+ * @param crossed the columns of each cross
+ */
 public record ColumnRoles(
-        List<SourceColumn> columns, int label, int id, int weight, boolean regression, List<Integer> embedded) {
+        List<SourceColumn> columns,
+        int label,
+        int id,
+        int weight,
+        boolean regression,
+        List<Integer> embedded,
+        List<List<Integer>> crossed,
+        int maxBins) {
     private static final int NONE = -1;
     private static final Set<Kind> LABEL_KINDS = Set.of(Kind.NUMBER, Kind.CATEGORY, Kind.DATE);
 
@@ -40,12 +50,36 @@ public record ColumnRoles(
                         .map(name -> SourceColumn.positionOf(name, columns))
                         .orElse(NONE),
                 options.regression(),
-                options.inputs().embed().stream()
-                        .map(name -> SourceColumn.positionOf(name, columns))
-                        .toList());
+                positionsOf(options.inputs().embed(), columns),
+                options.inputs().crosses().stream()
+                        .map(cross -> positionsOf(cross, columns))
+                        .toList(),
+                options.inputs().maxBins());
         roles.check();
         InputGroups.check(options.inputs(), roles);
         return roles;
+    }
+
+    private static List<Integer> positionsOf(List<String> names, List<SourceColumn> columns) {
+        return names.stream()
+                .map(name -> SourceColumn.positionOf(name, columns))
+                .toList();
+    }
+
+    /** The most knots that each number gets. */
+    int knotsMax() {
+        return BinFitter.knotsMax(
+                maxBins,
+                IntStream.range(0, columns.size()).filter(this::isQuantity).count());
+    }
+
+    /** Whether a column is a feature, and is fed as a number. */
+    boolean isQuantity(int column) {
+        return isFeature(column) && columns.get(column).kind() == Kind.NUMBER && !embedded.contains(column);
+    }
+
+    private boolean isFeature(int column) {
+        return column != label && column != id && column != weight;
     }
 
     boolean hasLabel() {
@@ -61,9 +95,7 @@ public record ColumnRoles(
     }
 
     int[] features() {
-        return IntStream.range(0, columns.size())
-                .filter(column -> column != label && column != id && column != weight)
-                .toArray();
+        return IntStream.range(0, columns.size()).filter(this::isFeature).toArray();
     }
 
     private void check() {
@@ -83,8 +115,7 @@ public record ColumnRoles(
             throw wrongType("a label", columns.get(label), "it must be text, a boolean, a number or a date");
         }
         for (int column : embedded) {
-            if (Arrays.stream(features()).noneMatch(feature -> feature == column)
-                    || Collections.frequency(embedded, column) > 1) {
+            if (!isFeature(column) || Collections.frequency(embedded, column) > 1) {
                 throw new EncodingException("Option 'embed' names column '%s', which is no feature or is named twice"
                         .formatted(columns.get(column).name()));
             }
@@ -95,6 +126,7 @@ public record ColumnRoles(
                         "cast it to a whole number, to text, or to an array of either");
             }
         }
+        crossed.forEach(this::checkCross);
         if (hasWeight()) {
             if (weight == label || weight == id) {
                 throw new EncodingException(
@@ -105,6 +137,20 @@ public record ColumnRoles(
         }
         if (hasId()) {
             checkedId(columns.get(id));
+        }
+    }
+
+    private void checkCross(List<Integer> cross) {
+        for (int position : cross) {
+            SourceColumn column = columns.get(position);
+            if (!isFeature(position) || Collections.frequency(cross, position) > 1) {
+                throw new EncodingException("Option 'crosses' names column '%s', which is no feature or is named twice"
+                        .formatted(column.name()));
+            }
+            if (column.kind() != Kind.CATEGORY
+                    && (KeyType.isBag(column) || KeyType.of(column).isEmpty())) {
+                throw wrongType("crossed", column, "cast it to a whole number or to text");
+            }
         }
     }
 

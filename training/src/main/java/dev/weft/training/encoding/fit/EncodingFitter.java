@@ -1,6 +1,7 @@
 package dev.weft.training.encoding.fit;
 
 import dev.weft.training.encoding.CalendarCycle;
+import dev.weft.training.encoding.Cross;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decides an encoding from the profile of a whole source. */
@@ -30,6 +32,7 @@ public final class EncodingFitter {
     private final SourceProfile profile;
     private final EncodingOptions options;
     private final CommonValues commonValues;
+    private final int knotsMax;
     /** For each column that has a vocabulary, how often its known values occur. */
     private final Map<Integer, Long> knownCounts = new HashMap<>();
 
@@ -37,6 +40,7 @@ public final class EncodingFitter {
         this.profile = profile;
         this.options = options;
         this.commonValues = commonValues;
+        this.knotsMax = profile.roles().knotsMax();
     }
 
     public Encoding encoding(long storedRows) {
@@ -64,6 +68,7 @@ public final class EncodingFitter {
                         column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
         int exampleBytes = roles.hasWeight() ? 2 * Float.BYTES : Float.BYTES;
+        exampleBytes += roles.crossed().size() * Long.BYTES;
         for (int feature = 0; feature < features.size(); feature++) {
             SourceProfile.Summary summary = profile.summary(roles.features()[feature]);
             long terms = Math.max(summary.values().total(), summary.keys().total());
@@ -80,7 +85,15 @@ public final class EncodingFitter {
                 exampleBytes,
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
-                true);
+                true,
+                IntStream.range(0, roles.crossed().size()).mapToObj(this::cross).toList());
+    }
+
+    private Cross cross(int index) {
+        List<String> names = profile.roles().crossed().get(index).stream()
+                .map(position -> column(position).name())
+                .toList();
+        return new Cross(names, profile.combinationsOf(index), options.maskRate(), options.rareRows());
     }
 
     private SourceColumn column(int position) {
@@ -105,7 +118,7 @@ public final class EncodingFitter {
         FeatureFitter fitter = fitter(position);
         InputOptions inputs = options.inputs();
         return switch (column(position).kind()) {
-            case NUMBER -> fitter.number();
+            case NUMBER -> fitter.number(knotsMax);
             case DATE -> fitter.date(List.of(CalendarCycle.WEEK));
             case TIMESTAMP -> fitter.date(List.of(CalendarCycle.DAY, CalendarCycle.WEEK));
             case TIME -> fitter.time();

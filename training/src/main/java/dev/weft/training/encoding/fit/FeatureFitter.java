@@ -20,9 +20,15 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
     /** With {@code extrapolate_dates}, the time line is followed further than any other trend, by this many times its bounds' width. */
     private static final double TIME_LINE_REACH = 5;
 
-    Feature number() {
+    Feature number(int knotsMax) {
         NumberSummary numbers = onlyNumbers();
-        return new Feature.Numeric(column.name(), scaling(numbers), isFlagged(numbers));
+        Scaling scaling = scaling(numbers);
+        return new Feature.Numeric(
+                column.name(),
+                scaling,
+                isFlagged(numbers),
+                BinFitter.fit(summary.histogram(), scaling, knotsMax)
+                        .filter(_ -> !scalings().variesOnlyByRounding(TameNumbers.ofFeature(numbers))));
     }
 
     Feature vector() {
@@ -167,7 +173,8 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
                         .filter(bags -> options.standardize() && bags.weights().count() > 0)
                         .map(this::keyWeights),
                 options.maskRate() + nullRate,
-                nullRate);
+                nullRate,
+                options.rareRows());
     }
 
     private Feature.KeyWeights keyWeights(BagSummary bags) {

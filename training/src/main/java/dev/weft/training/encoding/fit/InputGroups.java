@@ -59,8 +59,12 @@ public final class InputGroups {
                 groups.addFirst(new ExtraInputs.Group(group.getKey(), end, width));
             }
         }
-        List<ExtraInputs.Keys> keys = encoding.embedded().stream()
-                .map(feature -> new ExtraInputs.Keys(nameOf(feature, options), feature.distinct(), feature.perRow()))
+        List<ExtraInputs.Keys> keys = Stream.concat(
+                        encoding.embedded().stream()
+                                .map(feature -> new ExtraInputs.Keys(
+                                        nameOf(feature, options), feature.distinct(), feature.perRow())),
+                        encoding.crosses().stream()
+                                .map(cross -> new ExtraInputs.Keys(Optional.empty(), cross.distinct(), 1)))
                 .toList();
         return new ExtraInputs(keys, groups, encoding.typicalNonZeros());
     }

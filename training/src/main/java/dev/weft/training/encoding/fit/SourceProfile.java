@@ -7,6 +7,7 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
@@ -35,6 +36,7 @@ public final class SourceProfile {
      */
     record Summary(
             List<NumberSummary> numbers,
+            NumberHistogram histogram,
             ValueCounts values,
             DistinctCount keys,
             ColumnCoverage coverage,
@@ -48,6 +50,9 @@ public final class SourceProfile {
     private final List<Summary> summaries;
 
     @JsonProperty
+    private final List<DistinctCount> crosses;
+
+    @JsonProperty
     private long rows;
 
     @JsonProperty
@@ -55,9 +60,12 @@ public final class SourceProfile {
 
     @JsonCreator
     private SourceProfile(
-            @JsonProperty("roles") ColumnRoles roles, @JsonProperty("summaries") List<Summary> summaries) {
+            @JsonProperty("roles") ColumnRoles roles,
+            @JsonProperty("summaries") List<Summary> summaries,
+            @JsonProperty("crosses") List<DistinctCount> crosses) {
         this.roles = roles;
         this.summaries = summaries;
+        this.crosses = crosses;
     }
 
     public static SourceProfile empty(ColumnRoles roles) {
@@ -66,6 +74,7 @@ public final class SourceProfile {
                 .filter(column -> column.kind() == SourceColumn.Kind.CATEGORY || column.kind() == SourceColumn.Kind.BAG)
                 .count();
         long charactersEach = TALLIED_CHARACTERS_MAX / Math.max(1, texts);
+        int knotsMax = roles.knotsMax();
         for (int column = 0; column < roles.columns().size(); column++) {
             ValueCounts values = column == roles.label()
                     ? new ValueCounts(CLASSES_MAX, CLASS_CHARACTERS_MAX)
@@ -75,13 +84,17 @@ public final class SourceProfile {
                     || (KeyType.isBag(source) && roles.embedded().contains(column));
             summaries.add(new Summary(
                     new ArrayList<>(),
+                    BinFitter.histogramFor(roles.isQuantity(column) ? knotsMax : 0),
                     values,
                     new DistinctCount(),
                     new ColumnCoverage(),
                     new Numerals(),
                     isBag ? Optional.of(new BagSummary()) : Optional.empty()));
         }
-        return new SourceProfile(roles, summaries);
+        return new SourceProfile(
+                roles,
+                summaries,
+                roles.crossed().stream().map(_ -> new DistinctCount()).toList());
     }
 
     public void add(RowPage page) {
@@ -108,6 +121,14 @@ public final class SourceProfile {
                 addFeature(column, page, labelled);
             }
         }
+        for (int cross = 0; cross < crosses.size(); cross++) {
+            List<Cells> parts =
+                    roles.crossed().get(cross).stream().map(page::column).toList();
+            long[] hashes = RowHashes.ofEach(new RowPage(page.size(), parts));
+            for (int row : labelled) {
+                crosses.get(cross).add(hashes[row]);
+            }
+        }
         if (roles.hasLabel() && !roles.regression()) {
             ValueCounts classes = summaries.get(roles.label()).values();
             for (int row : labelled) {
@@ -119,8 +140,12 @@ public final class SourceProfile {
     public void add(SourceProfile other) {
         rows += other.rows;
         skippedRows += other.skippedRows;
+        for (int cross = 0; cross < crosses.size(); cross++) {
+            crosses.get(cross).add(other.crosses.get(cross));
+        }
         for (int column = 0; column < summaries.size(); column++) {
             Summary theirs = other.summaries.get(column);
+            summaries.get(column).histogram().add(theirs.histogram());
             summaries.get(column).values().add(theirs.values());
             summaries.get(column).keys().add(theirs.keys());
             summaries.get(column).coverage().add(theirs.coverage());
@@ -145,6 +170,10 @@ public final class SourceProfile {
 
     Summary summary(int column) {
         return summaries.get(column);
+    }
+
+    long combinationsOf(int cross) {
+        return crosses.get(cross).estimate();
     }
 
     long rows() {
@@ -205,8 +234,10 @@ public final class SourceProfile {
                 double[] numbers = new double[page.size()];
                 cells.numbers(numbers);
                 NumberSummary summary = numbersOfLength(column, 1).getFirst();
+                NumberHistogram histogram = summaries.get(column).histogram();
                 for (int row : labelled) {
                     summary.add(numbers[row]);
+                    histogram.add(numbers[row], 1);
                 }
             }
             case CATEGORY -> {

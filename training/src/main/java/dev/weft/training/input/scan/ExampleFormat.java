@@ -1,18 +1,24 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.training.encoding.Cross;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.InputConsumer;
+import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowHashes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * How an example lies in a spool: its label, perhaps its weight, and then its features, each in a form about as small as the column's own value.
- * It is all that a reader has to know of an encoding. {@link ExampleWriter} writes what this reads.
+ * The ids of its crosses come last. It is all that a reader has to know of an encoding. {@link ExampleWriter} writes what this reads.
  *
  * <p>Values are {@linkplain Feature#maskRate masked} as they are read, by a <em>draw</em> that follows from the seed and the example's
  * place in the model's order. So every node masks alike, and the copies of a row are masked each by itself, anew in every pass.
@@ -20,10 +26,12 @@ import java.util.Optional;
  * @param classified whether the label is the number of a class, as a varint, rather than a float
  * @param weighted whether the example's weight follows the label, as a float
  */
-public record ExampleFormat(boolean classified, boolean weighted, List<Field> fields) {
+public record ExampleFormat(boolean classified, boolean weighted, List<Field> fields, List<SparseInput> sparseInputs) {
     public enum Form {
         /** A float for each input. Neighbouring features of this form make one field. */
         FLOATS,
+        /** Two floats: the scaled number, and its {@linkplain Feature.Numeric#placeOf place} among its knots. */
+        BINNED,
         /** The position of the one input that is 1, as a varint. */
         ONE_HOT,
         /**
@@ -34,31 +42,47 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         /** The days since 1970 as a double, from which the reader computes the sines and cosines. */
         MOMENT,
         /** See {@link SpooledKeys}. The one dense input says whether there are none. */
-        KEYS
+        KEYS;
+
+        private boolean isMostlyZeros() {
+            return this == BINNED || this == ONE_HOT || this == SPARSE;
+        }
     }
 
     /**
-     * A part of a spooled example. Its {@code moment} and {@code embedded} are present only for the forms MOMENT and
-     * KEYS.
+     * A part of a spooled example. Its {@code binned}, {@code moment} and {@code embedded} are present only for the forms
+     * BINNED, MOMENT and KEYS.
      *
      * @param maskedAt for the forms ONE_HOT and SPARSE, the only input of a masked example, which is 1
      */
     public record Field(
             Form form,
             int width,
+            Optional<Feature.Numeric> binned,
             Optional<Feature.Moment> moment,
             Optional<Feature.Embedded> embedded,
             double maskRate,
             int maskedAt) {
         /** A number from 0 to 1, below whose rate the field is masked. */
         private double chance(long draw, int offset) {
-            return maskRate == 0 ? 1 : (RowHashes.combine(draw, offset) >>> 11) * 0x1p-53;
+            return maskRate == 0 ? 1 : RowHashes.chance(draw, offset);
         }
 
         private boolean isMasked(long draw, int offset) {
             return chance(draw, offset) < maskRate;
         }
     }
+
+    /**
+     * An embedded column or a cross.
+     *
+     * @param place among the fields, after which the crosses are counted on
+     * @param masks each of which hides its keys
+     */
+    public record SparseInput(int place, List<Mask> masks, int rareRows) {}
+
+    /** @param offset of the masked field's first input, by which its chance is drawn */
+    public record Mask(int offset, double rate) {}
 
     /** Keeps the masks unrelated to the order of the examples, which comes from the same seed. */
     private static final long MASK_SALT = 0x6D61_736BL;
@@ -68,13 +92,22 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         return RowHashes.combine(RowHashes.combine(MASK_SALT, seed), position);
     }
 
-    public interface InputConsumer {
-        void accept(int position, float value);
+    public interface KeyConsumer {
+        void accept(long key, float weight);
     }
 
     public static ExampleFormat of(Encoding encoding) {
         List<Field> fields = new ArrayList<>();
+        SortedMap<Integer, SparseInput> sparse = new TreeMap<>();
+        Map<String, Mask> masks = new HashMap<>();
+        int offset = 0;
         for (Feature feature : encoding.features()) {
+            Mask mask = new Mask(offset, feature.maskRate());
+            masks.put(feature.column(), mask);
+            offset += feature.width();
+            if (feature instanceof Feature.Embedded keys) {
+                sparse.put(keys.input(), new SparseInput(fields.size(), List.of(mask), keys.rareRows()));
+            }
             Form form = formOf(feature);
             boolean joins =
                     form == Form.FLOATS && !fields.isEmpty() && fields.getLast().form() == Form.FLOATS;
@@ -82,19 +115,30 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
             fields.add(new Field(
                     form,
                     width,
+                    form == Form.BINNED ? Optional.of((Feature.Numeric) feature) : Optional.empty(),
                     feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(),
                     feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty(),
                     feature.maskRate(),
                     feature instanceof Feature.Category category ? category.positionOfOthers() : width - 1));
         }
+        int place = fields.size();
+        for (Cross cross : encoding.crosses()) {
+            // A value that was never seen makes a combination that was never seen, so the two are hidden together.
+            List<Mask> all =
+                    new ArrayList<>(cross.columns().stream().map(masks::get).toList());
+            all.add(new Mask(offset++, cross.maskRate()));
+            sparse.put(sparse.size(), new SparseInput(place++, all, cross.rareRows()));
+        }
         return new ExampleFormat(
                 encoding.target().orElse(null) instanceof PredictionTarget.Classes,
                 encoding.sampleWeight().isPresent(),
-                fields);
+                fields,
+                List.copyOf(sparse.values()));
     }
 
     private static Form formOf(Feature feature) {
         return switch (feature) {
+            case Feature.Numeric numeric when numeric.bins().isPresent() -> Form.BINNED;
             case Feature.Category _ -> Form.ONE_HOT;
             case Feature.Bag _ -> Form.SPARSE;
             case Feature.Moment _ -> Form.MOMENT;
@@ -130,7 +174,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
     public void readFeatures(ByteCursor example, long draw, float[] into) {
         int offset = 0;
         for (Field field : fields) {
-            if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
+            if (field.form().isMostlyZeros()) {
                 Arrays.fill(into, offset, offset + field.width(), 0);
                 readEntries(field, example, draw, offset, (position, value) -> into[position] = value);
             } else {
@@ -149,7 +193,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
     public void readNonZeros(ByteCursor example, long draw, float[] scratch, InputConsumer consumer) {
         int offset = 0;
         for (Field field : fields) {
-            if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
+            if (field.form().isMostlyZeros()) {
                 readEntries(field, example, draw, offset, consumer);
             } else {
                 readDense(field, example, draw, scratch, offset);
@@ -167,6 +211,10 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         if (field.isMasked(draw, offset)) {
             skip(field, example);
             consumer.accept(offset + field.maskedAt(), 1);
+            return;
+        }
+        if (field.form() == Form.BINNED) {
+            field.binned().orElseThrow().expand(example.getFloat(), example.getFloat(), offset, consumer);
             return;
         }
         if (field.form() == Form.ONE_HOT) {
@@ -195,29 +243,50 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
                 double days = Double.longBitsToDouble(example.getLong());
                 field.moment().orElseThrow().expand(field.isMasked(draw, offset) ? Double.NaN : days, into, offset);
             }
-            case ONE_HOT, SPARSE -> throw new IllegalArgumentException(field.form() + " is not dense");
+            case BINNED, ONE_HOT, SPARSE -> throw new IllegalArgumentException(field.form() + " is not dense");
         }
     }
 
-    /** Reads on from the label, and adds the example's row of a sparse input. */
-    public void readKeys(ByteCursor example, long draw, int input, SparseRows.Builder into) {
-        int offset = 0;
-        for (Field field : fields) {
-            if (field.form() == Form.KEYS && field.embedded().orElseThrow().input() == input) {
-                if (!field.isMasked(draw, offset)) {
-                    SpooledKeys.read(example, field.embedded().orElseThrow().bag(), into);
-                }
-                into.endRow();
-                return;
-            }
-            skip(field, example);
-            offset += field.width();
+    /** Reads on from the label, and gives the example's keys of a sparse input, unless they are masked. */
+    public void readKeys(ByteCursor example, long draw, int input, KeyConsumer keys) {
+        if (!masksKeys(draw, input)) {
+            readAllKeys(example, input, keys);
         }
+    }
+
+    private boolean masksKeys(long draw, int input) {
+        SparseInput sparse = sparseInputs.get(input);
+        for (Mask mask : sparse.masks()) {
+            if (RowHashes.chance(draw, mask.offset()) < mask.rate()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Does as {@link #readKeys} does, but masks nothing. */
+    public void readAllKeys(ByteCursor example, int input, KeyConsumer keys) {
+        int place = sparseInputs.get(input).place();
+        for (int field = 0; field < Math.min(place, fields.size()); field++) {
+            skip(fields.get(field), example);
+        }
+        if (place < fields.size()) {
+            SpooledKeys.read(example, fields.get(place).embedded().orElseThrow().bag(), keys);
+        } else {
+            example.skip((long) (place - fields.size()) * Long.BYTES);
+            keys.accept(KeyEncoder.keyOf(example.getLong()), 1);
+        }
+    }
+
+    /** See {@link Feature.Embedded}. */
+    public int rareRows(int input) {
+        return sparseInputs.get(input).rareRows();
     }
 
     private static void skip(Field field, ByteCursor example) {
         switch (field.form()) {
             case FLOATS -> example.skip((long) field.width() * Float.BYTES);
+            case BINNED -> example.skip(2 * Float.BYTES);
             case ONE_HOT -> example.getVarint();
             case SPARSE -> {
                 for (int entries = example.getVarint(); entries > 0; entries--) {

@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.BagCounter;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.CrossEncoder;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
@@ -23,6 +24,7 @@ final class ExampleWriter {
     private final Optional<SampleWeights> weights;
     private final int[] positions;
     private final FieldWriter[] writers;
+    private final List<CrossEncoder> crosses;
 
     ExampleWriter(Encoding encoding, List<SourceColumn> columns) {
         FeatureEncoder.check(encoding, columns);
@@ -32,6 +34,9 @@ final class ExampleWriter {
                 .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
                 .toArray();
         writers = encoding.features().stream().map(ExampleWriter::writer).toArray(FieldWriter[]::new);
+        crosses = encoding.crosses().stream()
+                .map(cross -> new CrossEncoder(encoding, cross, columns))
+                .toList();
     }
 
     void write(RowPage page, int row, double label, ByteSink out) {
@@ -46,10 +51,20 @@ final class ExampleWriter {
         for (int feature = 0; feature < writers.length; feature++) {
             writers[feature].write(page.column(positions[feature]), row, out);
         }
+        for (CrossEncoder cross : crosses) {
+            out.putLong(cross.id(page, row));
+        }
     }
 
     private static FieldWriter writer(Feature feature) {
         return switch (feature) {
+            case Feature.Numeric numeric
+            when numeric.bins().isPresent() ->
+                (cells, row, out) -> {
+                    double number = cells.numberOrNaN(row);
+                    out.putFloat(numeric.scaling().apply(number));
+                    out.putFloat(numeric.placeOf(number));
+                };
             case Feature.Numeric numeric
             when !numeric.flagsNull() ->
                 (cells, row, out) -> out.putFloat(numeric.scaling().apply(cells.numberOrNaN(row)));

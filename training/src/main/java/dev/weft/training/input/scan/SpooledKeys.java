@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.KeyEncoder;
 import java.util.stream.IntStream;
 
@@ -41,7 +40,7 @@ final class SpooledKeys {
      *
      * @param into takes the keys, unless it is null
      */
-    static boolean read(ByteCursor example, boolean bag, SparseRows.Builder into) {
+    static boolean read(ByteCursor example, boolean bag, ExampleFormat.KeyConsumer into) {
         int header = bag ? example.getVarint() : 2;
         for (int entry = 0; entry < header >>> 1; entry++) {
             int code = example.getVarint();
@@ -51,7 +50,7 @@ final class SpooledKeys {
             long id = code == LONG_ID ? example.getLong() : code - SMALL_IDS_FROM;
             float weight = (header & 1) == 0 ? 1 : example.getFloat();
             if (into != null) {
-                into.add(KeyEncoder.keyOf(id), weight);
+                into.accept(KeyEncoder.keyOf(id), weight);
             }
         }
         return header > 0;

@@ -5,6 +5,7 @@ import dev.weft.executor.memory.OverflowFile;
 import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
@@ -15,7 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One segment's records, gathered from every piece of a spool. */
 final class Segment implements AutoCloseable {
@@ -40,6 +43,7 @@ final class Segment implements AutoCloseable {
     private final Shuffle shuffle;
     private final int[] sorted;
     private final SequencedMap<Long, int[]> orders = new LinkedHashMap<>();
+    private final Map<Integer, RareKeys> rareKeys = new ConcurrentHashMap<>();
 
     private Segment(Runnable release, SpoolRecords records, Shuffle shuffle, int[] sorted) {
         this.release = release;
@@ -125,6 +129,10 @@ final class Segment implements AutoCloseable {
             }
         }
         return order;
+    }
+
+    RareKeys rareKeys(ExampleFormat format, int input) {
+        return rareKeys.computeIfAbsent(input, _ -> new RareKeys(format, input, records, sorted, shuffle.segments()));
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.training.encoding.InputConsumer;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Spool;
 import dev.weft.training.input.scan.ByteCursor;
@@ -38,6 +39,10 @@ final class SpoolReader implements BatchReader {
 
     interface RowVisitor {
         void visit(int row, SpoolRecords records, int record);
+    }
+
+    private interface SegmentVisitor {
+        void visit(int row, Segment segment, long pass, int record);
     }
 
     private final Store store;
@@ -94,7 +99,7 @@ final class SpoolReader implements BatchReader {
         float[] scratch = new float[format.width()];
         Span cols = rect.cols();
         SparseRows.Builder entries = new SparseRows.Builder(rect.rows().length());
-        ExampleFormat.InputConsumer inRect = (position, value) -> {
+        InputConsumer inRect = (position, value) -> {
             if (cols.from() <= position && position < cols.to()) {
                 entries.add(position - cols.from(), value);
             }
@@ -115,10 +120,17 @@ final class SpoolReader implements BatchReader {
         SpoolIndex index = known.index().get();
         ExampleFormat format = index.shape().examples();
         SparseRows.Builder keys = new SparseRows.Builder(rows.length());
-        visit(known, iteration, rows, (row, records, record) -> {
-            ByteCursor example = records.open(record);
+        visitSegments(known, iteration, rows, (row, segment, pass, record) -> {
+            ByteCursor example = segment.records().open(record);
             format.readLabel(example);
-            format.readKeys(example, index.draw(iteration, row), input, keys);
+            long draw = index.draw(iteration, row);
+            boolean showsAll = pass == 0 || format.rareRows(input) == 0;
+            format.readKeys(example, draw, input, (key, weight) -> {
+                if (showsAll || !segment.rareKeys(format, input).hides(key, draw)) {
+                    keys.add(key, weight);
+                }
+            });
+            keys.endRow();
         });
         noteRead(known, iteration);
         return keys.build();
@@ -142,6 +154,11 @@ final class SpoolReader implements BatchReader {
     }
 
     private void visit(Known known, long iteration, Span rows, RowVisitor visitor) {
+        visitSegments(
+                known, iteration, rows, (row, segment, _, record) -> visitor.visit(row, segment.records(), record));
+    }
+
+    private void visitSegments(Known known, long iteration, Span rows, SegmentVisitor visitor) {
         SpoolIndex index = known.index().get();
         Objects.checkFromToIndex(rows.from(), rows.to(), index.shape().batchSize());
         long batchStart = index.shape().start(iteration);
@@ -155,7 +172,8 @@ final class SpoolReader implements BatchReader {
                 for (long position = from; position < to; position++) {
                     visitor.visit(
                             (int) (position - batchStart),
-                            segment.records(),
+                            segment,
+                            stretch.pass(),
                             order[(int) (position - stretch.start())]);
                 }
             });

@@ -2,15 +2,20 @@ package dev.weft.training.input.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.training.encoding.Bins;
 import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Cross;
+import dev.weft.training.encoding.CrossEncoder;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +29,8 @@ final class ExampleFormatTest {
     private static final Feature.Scaling SCALING = new Feature.Scaling(3, 2, 3, -5, 30_000);
     private static final double MASK_RATE = 0.1;
 
+    private static final int CROSS_BYTES = 8;
+
     /** A draw that masks none of these columns. */
     private static final long UNMASKED = 0;
 
@@ -31,7 +38,7 @@ final class ExampleFormatTest {
             IntStream.range(0, 2000).mapToObj("n%d"::formatted).toList();
     private static final Encoding ENCODING = new Encoding(
             List.of(
-                    new Feature.Numeric("weight", SCALING, false),
+                    new Feature.Numeric("weight", SCALING, false, Optional.empty()),
                     new Feature.Category("city", NAMES.subList(0, 256), true, false, MASK_RATE),
                     new Feature.Moment(
                             "shipped",
@@ -42,7 +49,7 @@ final class ExampleFormatTest {
                             false,
                             MASK_RATE),
                     new Feature.Bag("goods", NAMES, Collections.nCopies(2001, Feature.Scaling.NONE), true, MASK_RATE),
-                    new Feature.Numeric("pieces", SCALING, true)),
+                    new Feature.Numeric("pieces", SCALING, true, Optional.of(new Bins(List.of(1.0, 5.0, 7.0), 0.5f)))),
             Optional.empty(),
             Optional.empty(),
             1,
@@ -52,7 +59,8 @@ final class ExampleFormatTest {
             0,
             List.of(),
             Optional.empty(),
-            false);
+            false,
+            List.of(new Cross(List.of("city", "pieces"), 4, MASK_RATE, 0)));
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),
             new SourceColumn("city", "varchar", Kind.CATEGORY),
@@ -86,7 +94,7 @@ final class ExampleFormatTest {
             assertThat(format.readLabel(cursor)).isEqualTo(row);
             format.readFeatures(cursor, UNMASKED, dense);
             assertThat(dense).isEqualTo(expected);
-            assertThat(cursor.offset()).isEqualTo(example.byteSize());
+            assertThat(cursor.offset()).isEqualTo(example.byteSize() - CROSS_BYTES);
 
             cursor = new ByteCursor(example, 0);
             format.readLabel(cursor);
@@ -101,7 +109,7 @@ final class ExampleFormatTest {
         ExampleFormat format = ExampleFormat.of(ENCODING);
         MemorySegment example = MemorySegment.ofBuffer(written(0).contents());
         int otherCity = 1 + 256;
-        int noGoods = format.width() - 3;
+        int noGoods = format.width() - 6;
         int copies = 4000;
         int[] masked = new int[3];
         for (int position = 0; position < copies; position++) {
@@ -110,7 +118,7 @@ final class ExampleFormatTest {
             var cursor = new ByteCursor(example, 0);
             format.readLabel(cursor);
             format.readFeatures(cursor, draw, dense);
-            assertThat(cursor.offset()).isEqualTo(example.byteSize());
+            assertThat(cursor.offset()).isEqualTo(example.byteSize() - CROSS_BYTES);
 
             float[] sparse = new float[format.width()];
             cursor = new ByteCursor(example, 0);
@@ -125,6 +133,38 @@ final class ExampleFormatTest {
         assertThat(masked[0]).isBetween(340, 460);
         assertThat(masked[1]).isBetween(340, 460);
         assertThat(masked[2]).isBetween(20, 60);
+    }
+
+    @Test
+    void aNumberIsSharedBetweenTheKnotsAroundItAndANullIsInNoBin() {
+        var encoder = new FeatureEncoder(ENCODING, COLUMNS);
+        int width = ENCODING.featureWidth();
+        assertThat(IntStream.range(0, 4)
+                        .mapToObj(row -> Arrays.copyOfRange(encoder.encode(ROWS, row), width - 5, width)))
+                .containsExactly(
+                        new float[] {3, 0, 0, 0, 0.5f},
+                        new float[] {0, 1, 0, 0, 0},
+                        new float[] {-1, 0, 0.5f, 0, 0},
+                        new float[] {-0.5f, 0, 0.375f, 0.125f, 0});
+    }
+
+    @Test
+    void aCrossHasTheKeyThatScoringGetsAndIsHiddenWithItsCategory() {
+        ExampleFormat format = ExampleFormat.of(ENCODING);
+        MemorySegment example = MemorySegment.ofBuffer(written(0).contents());
+        long scored =
+                KeyEncoder.keyOf(new CrossEncoder(ENCODING, ENCODING.crosses().getFirst(), COLUMNS).id(ROWS, 0));
+        float[] dense = new float[format.width()];
+        List<Long> keys = new ArrayList<>();
+        for (int position = 0; position < 1000; position++) {
+            long draw = ExampleFormat.draw(7, position);
+            format.readFeatures(new ByteCursor(example, Float.BYTES), draw, dense);
+            format.readKeys(new ByteCursor(example, Float.BYTES), draw, 0, (key, _) -> {
+                assertThat(dense[1 + 200]).as("the city's own input").isOne();
+                keys.add(key);
+            });
+        }
+        assertThat(keys).containsOnly(scored).hasSizeBetween(770, 850);
     }
 
     /** As dense floats the first row would take 9 kB. Its own values are three numbers, a text and three weighted terms. */

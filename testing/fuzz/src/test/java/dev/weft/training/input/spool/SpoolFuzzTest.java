@@ -33,11 +33,30 @@ final class SpoolFuzzTest {
                     false,
                     List.of(
                             new ExampleFormat.Field(
-                                    ExampleFormat.Form.FLOATS, 2, Optional.empty(), Optional.empty(), 0, 0),
+                                    ExampleFormat.Form.FLOATS,
+                                    2,
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    0,
+                                    0),
                             new ExampleFormat.Field(
-                                    ExampleFormat.Form.ONE_HOT, 3, Optional.empty(), Optional.empty(), 0, 0),
+                                    ExampleFormat.Form.ONE_HOT,
+                                    3,
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    0,
+                                    0),
                             new ExampleFormat.Field(
-                                    ExampleFormat.Form.SPARSE, 9, Optional.empty(), Optional.empty(), 0, 0))),
+                                    ExampleFormat.Form.SPARSE,
+                                    9,
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    Optional.empty(),
+                                    0,
+                                    0)),
+                    List.of()),
             List.of(1.0, 2.0));
 
     @Test

@@ -4,26 +4,37 @@ import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.DOUBLE;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.FLOAT;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.STRING;
 
+import com.google.common.primitives.Doubles;
+import dev.weft.training.encoding.Bins;
 import dev.weft.training.encoding.CalendarCycle;
+import dev.weft.training.encoding.Cross;
+import dev.weft.training.encoding.CrossEncoder;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.FittedTypes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** What {@code FeatureEncoder} does, in ONNX: from an input for each column to the matrix of features. */
-record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
+/**
+ * What {@code FeatureEncoder} does, in ONNX: from an input for each column to the matrix of features.
+ *
+ * @param codes for each column that could be crossed, what adds its {@linkplain CrossEncoder code} to the graph
+ */
+record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, Supplier<String>> codes) {
     static final String ROWS = "rows";
 
     /** What an embedded column's input takes for NULL. */
@@ -35,28 +46,74 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
     record Keys(String ids, String weights) {}
 
     OnnxInputs(OnnxGraph graph) {
-        this(graph, new HashMap<>());
+        this(graph, new HashMap<>(), new HashMap<>());
     }
 
     String encode(Encoding encoding) {
         Map<String, String> types = FittedTypes.of(encoding);
-        return sideBySide(encoding.features().stream()
+        String features = sideBySide(encoding.features().stream()
                 .map(feature -> encode(feature, types.getOrDefault(feature.column(), "")))
                 .toList());
+        encoding.crosses().forEach(cross -> sparseInputs.put(sparseInputs.size(), crossed(cross)));
+        return features;
+    }
+
+    private Keys crossed(Cross cross) {
+        String ids = cross.columns().stream()
+                .map(column -> codes.get(column).get())
+                .reduce((id, code) ->
+                        graph.apply("Add", graph.apply("Mul", id, graph.longs(CrossEncoder.MULTIPLIER)), code))
+                .orElseThrow();
+        return new Keys(ids, graph.apply("Expand", graph.scalar(1), graph.shapeLike(ids, 1)));
+    }
+
+    private String number(Feature.Numeric numeric) {
+        String values = column(numeric, DOUBLE);
+        codes.put(numeric.column(), () -> {
+            String whole = graph.cast(
+                    clipped(values, -CrossEncoder.NUMBER_MAX, CrossEncoder.NUMBER_MAX), OnnxGraph.Type.INT64);
+            return graph.apply("Where", isFinite(values), whole, graph.longs(CrossEncoder.MISSING));
+        });
+        List<String> parts = new ArrayList<>(List.of(scaled(values, List.of(numeric.scaling()))));
+        if (numeric.flagsNull()) {
+            parts.add(missing(values));
+        }
+        numeric.bins().ifPresent(bins -> parts.add(binned(values, bins, numeric.placeOf(Double.NaN))));
+        return sideBySide(parts);
+    }
+
+    /** A number's place is the sum of how much of each gap between knots it has passed. The place -1 is in no bin. */
+    private String binned(String values, Bins bins, float placeOfNull) {
+        double[] knots = Doubles.toArray(bins.knots());
+        String starts = graph.doubles(Arrays.copyOf(knots, knots.length - 1));
+        String gaps = graph.doubles(IntStream.range(1, knots.length)
+                .mapToDouble(knot -> knots[knot] - knots[knot - 1])
+                .toArray());
+        String passed = clipped(graph.apply("Div", graph.apply("Sub", values, starts), gaps), 0, 1);
+        String place = graph.apply(
+                "Where",
+                isFinite(values),
+                graph.cast(graph.apply("ReduceSum", passed, graph.longs(1)), FLOAT),
+                graph.scalar(Float.isNaN(placeOfNull) ? -1 : placeOfNull));
+        String ofKnots =
+                graph.cast(graph.longs(LongStream.range(0, knots.length).toArray()), FLOAT);
+        String nearness = graph.apply("Sub", graph.scalar(1), graph.apply("Abs", graph.apply("Sub", place, ofKnots)));
+        return graph.apply("Mul", graph.apply("Relu", nearness), graph.scalar(bins.height()));
+    }
+
+    private String clipped(String values, double low, double high) {
+        return graph.apply("Min", graph.apply("Max", values, graph.doubles(low)), graph.doubles(high));
     }
 
     private String encode(Feature feature, String type) {
         return switch (feature) {
-            case Feature.Numeric numeric -> {
-                String values = column(numeric, DOUBLE);
-                String input = scaled(values, List.of(numeric.scaling()));
-                yield numeric.flagsNull() ? sideBySide(List.of(input, missing(values))) : input;
-            }
+            case Feature.Numeric numeric -> number(numeric);
             case Feature.Vector vector -> vector(vector);
             case Feature.Moment moment -> moment(moment);
             case Feature.Category category -> {
                 String found =
                         positionOf(column(category, STRING), category.positions(), category.positionOfOthers(), type);
+                codes.put(category.column(), () -> found);
                 String positions =
                         graph.longs(LongStream.range(0, category.width()).toArray());
                 yield graph.cast(graph.apply("Equal", found, positions), FLOAT);
@@ -127,6 +184,13 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
         String weights = feature.bag()
                 ? keyWeights(feature, weightsOf(feature, length))
                 : graph.cast(graph.apply("Not", graph.apply("Equal", ids, graph.longs(NO_ID))), FLOAT);
+        codes.put(
+                feature.column(),
+                () -> graph.apply(
+                        "Where",
+                        graph.apply("Equal", ids, graph.longs(NO_ID)),
+                        graph.longs(CrossEncoder.MISSING),
+                        ids));
         sparseInputs.put(feature.input(), new Keys(ids, weights));
         return allZero(weights);
     }
