@@ -32,7 +32,8 @@ SHOW CREATE MODEL keyed;
 >     embedding_size = 4,
 >     keep_versions = 3,
 >     keep_jobs = 7,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT * FROM orders
 
 SELECT position, column_name, category FROM keyed.inputs ORDER BY position;

@@ -27,7 +27,8 @@ SHOW CREATE MODEL lifecycle;
 >     extrapolate_dates = false,
 >     keep_versions = 3,
 >     keep_jobs = 0,
->     geometry = 'block = 16, nodes = 3')
+>     geometry = 'block = 16, nodes = 3',
+>     precision = 'float32')
 > AS SELECT * FROM points /* using recursive */ WHERE 'using recursive' <> ''
 
 -- CREATE MODEL fits the inputs and makes no weights.
@@ -196,7 +197,8 @@ SHOW CREATE MODEL halving;
 >     extrapolate_dates = false,
 >     keep_versions = 3,
 >     keep_jobs = 7,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT 1 AS x
 > USING RECURSIVE
 >     v[0][k:1...2][j:1...2] AS (SELECT r, c, m + 8 * k + j AS m FROM TABLE(zero_blocks(1, 2))),

@@ -27,7 +27,8 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL plane;
 >     mask_rate = 0.02,
 >     keep_versions = 3,
 >     keep_jobs = 7,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT x, y, height FROM points
 > USING RECURSIVE
 >     w[0]         AS (SELECT r, c, m FROM TABLE(zero_blocks(feature_width, 1))),
@@ -110,7 +111,8 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
 >     max_bins = 512,
 >     keep_versions = 3,
 >     keep_jobs = 7,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points
 > USING RECURSIVE
 >     -- Version 0

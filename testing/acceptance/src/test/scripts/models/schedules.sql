@@ -32,7 +32,8 @@ SHOW CREATE MODEL nightly;
 >     keep_versions = 3,
 >     keep_jobs = 7,
 >     publish_margin = 0.02,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT * FROM (VALUES (1, true), (2, false)) t(x, y)
 
 ALTER MODEL nightly SET SCHEDULE '0 22 29 2 *' AT TIME ZONE 'Europe/Berlin' FOR INTERVAL '8' HOUR WITH (commit_every = 100);

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -130,12 +132,8 @@ final class Training implements Callable<Integer> {
     @Option(names = "--trace", description = "Write the last iterations to this file, for ui.perfetto.dev.")
     Path trace;
 
-    /**
-     * Mixed precision was 1.25 to 1.37 times as fast as the first release on 25 to 400 machines. It is off as it is for
-     * users, since it gives other bits. Choose it for a run on several machines. See journal/mixed-precision.md.
-     */
-    @Option(names = "--precision", description = "float32 or mixed (default: ${DEFAULT-VALUE}).")
-    String precision = "float32";
+    @Option(names = "--precision", description = "float32, mixed or int8 (default: what the server gives a new model).")
+    String precision = "";
 
     /**
      * This sets the planner's estimates beside the run. It is off because its planning would count against the result.
@@ -237,6 +235,7 @@ final class Training implements Callable<Integer> {
                 return 0;
             }
             timed("CREATE MODEL", () -> executeWithoutBins(sql, createModel(table, !skipZeros && !isOlder(sql))));
+            precision = precisionOfModel(sql);
             String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
             String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
             double elapsed = timed(
@@ -257,6 +256,13 @@ final class Training implements Callable<Integer> {
     /** An older cluster, which a comparison may run against, has no table of iterations, and skips no zeros. */
     private static boolean isOlder(Sql sql) {
         return !sql.column("SHOW TABLES FROM system").contains("iterations");
+    }
+
+    /** An older cluster does not print the option if it is float32. */
+    private String precisionOfModel(Sql sql) {
+        Matcher option = Pattern.compile("precision = '(\\w+)'")
+                .matcher(sql.column("SHOW CREATE MODEL " + model).getFirst().toString());
+        return option.find() ? option.group(1) : "float32";
     }
 
     private String createModel(String table, boolean forbidsSkipping) {
@@ -280,7 +286,7 @@ final class Training implements Callable<Integer> {
                 seed,
                 (parts.isEmpty() ? "" : ", geometry = '" + parts + "'")
                         + (terms > 0 ? ", embed = ARRAY['account', 'terms']" : "")
-                        + (precision.equals("float32") ? "" : ", precision = '" + precision + "'"),
+                        + (precision.isEmpty() ? "" : ", precision = '" + precision + "'"),
                 modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
                 terms > 0 ? ", account, terms" : "",
                 table);
@@ -310,12 +316,13 @@ final class Training implements Callable<Integer> {
         long parameters = Workload.parameters(hidden);
         System.out.printf(
                 Locale.ROOT,
-                "%,d parameters on %d workers, batch %d, %s, seed %d, peak %.0f GFLOP/s%n"
+                "%,d parameters on %d workers, batch %d, %s, %s, seed %d, peak %.0f GFLOP/s%n"
                         + "version %d, fingerprint %s, loss %.4f to %.4f%n",
                 parameters,
                 workers,
                 batch,
                 optimizer,
+                precision,
                 seed,
                 peakGigaflops,
                 done,

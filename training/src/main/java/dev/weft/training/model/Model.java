@@ -2,6 +2,8 @@ package dev.weft.training.model;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.language.ExtraInputs;
+import dev.weft.language.IntegerProducts;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -78,7 +80,20 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     /** The program with its backward pass and its optimizer written out as joins and aggregations. */
     public String derivedProgram() {
         BoundPrograms.Text text = text();
-        return ProgramCompiler.derived(text.program(), text.signature(), text.optimization());
+        String derived = ProgramCompiler.derived(text.program(), text.signature(), text.optimization());
+        return text.precision() == Precision.INT8
+                ? derived + ProgramCompiler.roundingNotes(derived, text.signature())
+                : derived;
+    }
+
+    /**
+     * This model with the precision that it gets unless its author names one. A program without MINIMIZE may count or solve exactly, so
+     * it is never rounded unasked.
+     */
+    public Model withDefaultPrecision() {
+        return options().optimization().isPresent() && IntegerProducts.hasWideLayer(program())
+                ? withDefinition(definition.altered(Map.of("precision", "int8")))
+                : this;
     }
 
     /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */

@@ -168,10 +168,9 @@ public record ModelOptions(
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 PublishingOptions.from(values),
                 geometry(values.text("geometry").orElse("")),
-                // 'mixed' sends 45% of the bytes, and was 1.25 to 1.37 times as fast as the first release on 25 to 400
-                // machines. It is off because it rounds, and so gives other bits, and gains nothing on one machine. It
-                // took 1.03 times the steps on average, at the one width that was tried. Choose it for a model that
-                // spreads over several machines. See journal/mixed-precision.md.
+                // A new model with wide layers gets 'int8' once its shapes are known. 'mixed' sends 45% of float32's
+                // bytes. It is off because 'int8' gains more. Choose it for a model that spreads over several machines
+                // and must score in float32. See journal/mixed-precision.md and journal/int8-precision.md.
                 values.choice("precision", Precision.class).orElse(Precision.FLOAT32),
                 // This makes some rows count for more. It is off because it needs a column of weights. Name one when
                 // rows differ in importance. See docs/standard-network.md.
@@ -250,9 +249,7 @@ public record ModelOptions(
         values.put("keep_versions", (long) keepVersions);
         publishing.addTo(values);
         values.put("geometry", geometry);
-        if (precision != Precision.FLOAT32) {
-            values.put("precision", nameOf(precision));
-        }
+        values.put("precision", nameOf(precision));
         return values;
     }
 

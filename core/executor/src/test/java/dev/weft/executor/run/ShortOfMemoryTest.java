@@ -117,7 +117,7 @@ final class ShortOfMemoryTest {
         Random random = new Random(seed * 3_497_861L);
         var options = new Options(
                 Task.CLASSIFICATION,
-                List.of(300, 530, 257),
+                seed % 4 == 0 ? List.of(128, 4200, 130) : List.of(300, 530, 257),
                 pick(random, Activation.values()),
                 pick(random, Optimizer.SGD, Optimizer.ADAM),
                 0,

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -277,6 +278,24 @@ final class ExchangeTest {
                 .orThrow();
         assertThat(predict("imported", "")).isEqualTo(predictions);
         sql.execute("TRAIN MODEL imported FOR 1 ITERATION");
+    }
+
+    @Test
+    void anEightBitModelIsExportedInFloat32AndDiffersLittle() throws OrtException {
+        sql.execute(MIXED.replace("ARRAY[150, 33]", "ARRAY[300, 270], precision = 'int8'")
+                .replace("0.01", "0.001")
+                .formatted("rounded", FEATURES, "id <= 900"));
+        sql.execute("TRAIN MODEL rounded FOR 20 ITERATIONS");
+        List<List<Object>> predictions = predict("rounded", "");
+        var exported = (float[][])
+                OnnxFile.run(export("rounded", "integers.onnx"), rawColumns()).get("probabilities");
+
+        assertThat(IntStream.range(0, exported.length)
+                        .mapToDouble(row -> Math.abs(exported[row][0]
+                                - doubles((List<?>) predictions.get(row).get(1))[0]))
+                        .max()
+                        .orElseThrow())
+                .isBetween(1e-5, 0.03);
     }
 
     @Test

@@ -77,7 +77,7 @@ final class FeedFaultsTest {
                 "CREATE TABLE points AS SELECT sin(n) AS x, cos(7 * n) AS y, sin(n) * cos(7 * n) AS z FROM TABLE(sequence(1, 40)) AS numbers(n)");
         sql.execute("""
                 CREATE MODEL wide WITH (label = 'z', task = 'regression', standardize_label = false, hidden = ARRAY[4201, 4099], optimizer = 'sgd', batch_size = 16,
-                    learning_rate = 0.00001, geometry = 'layout=grid') AS SELECT * FROM points
+                    learning_rate = 0.00001, precision = 'float32', geometry = 'layout=grid') AS SELECT * FROM points
                 """);
         sql.execute("TRAIN MODEL wide FOR 1 ITERATIONS WITH (nodes = 4)");
         assertThat(
@@ -87,14 +87,27 @@ final class FeedFaultsTest {
                 .isPositive();
         StoredNetwork network = new StoredNetwork(sql, "wide", 1, 2, 4201, 4099, 1);
         String predict = "SELECT x, y, prediction FROM TABLE(predict('wide', TABLE(points))) ORDER BY x";
+        sql.execute("CREATE MODEL rounded CLONE wide WITH (precision = 'int8')");
+        sql.execute("TRAIN MODEL rounded FOR 1 ITERATIONS WITH (nodes = 4)");
+        String predictRounded = predict.replace("wide", "rounded");
 
+        List<List<Object>> rounded = sql.rows(predictRounded);
         List<List<Object>> predictions = sql.rows(predict);
         assertThat(predictions)
                 .hasSize(40)
                 .allSatisfy(row -> assertThat(row.get(2))
                         .isEqualTo((double) network.outputs((double) row.get(0), (double) row.get(1))[0]));
+        var unrounded = new StoredNetwork(
+                sql, "rounded", sql.longValue("SELECT max(version) FROM rounded.versions"), 2, 4201, 4099, 1);
+        assertThat(rounded.stream()
+                        .mapToDouble(row -> Math.abs(
+                                (double) row.get(2) - unrounded.outputs((double) row.get(0), (double) row.get(1))[0]))
+                        .max()
+                        .orElseThrow())
+                .isBetween(1e-4, 0.1);
         cluster.node(2).kill();
         assertThat(sql.rows(predict)).isEqualTo(predictions);
+        assertThat(sql.rows(predictRounded)).isEqualTo(rounded);
     }
 
     /** The index of a worker that has an unfinished task of a scan, if there is one. */

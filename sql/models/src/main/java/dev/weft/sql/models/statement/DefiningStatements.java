@@ -132,13 +132,16 @@ final class DefiningStatements {
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs =
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), definition.options(), store, open.lease());
-            Model model = new Model(
+            Model written = new Model(
                     create.model(),
                     UUID.randomUUID().toString(),
                     Instant.now(),
                     withAffordableChecks(definition.fittedTo(encoding), create, encoding),
                     inputs);
-            limits.plan(source.user(), () -> check(model, create.program()));
+            Model model = limits.plan(source.user(), () -> {
+                check(written, create.program());
+                return create.options().containsKey("precision") ? written : written.withDefaultPrecision();
+            });
             Snapshot decidedAt = catalog.update(snapshot -> isWanted(
                             create.model(), create.ifExists(), context, snapshot)
                     ? open.lease()
