@@ -193,8 +193,6 @@ public final class KernelCalibration {
             partialSums.data().setAtIndex(ValueLayout.JAVA_DOUBLE, i, whole);
         }
         return () -> {
-            MatrixCodec.encode(integers, null, MatrixCodec.Effort.TIGHT, buffer);
-            MatrixCodec.decode(buffer, out);
             for (Matrix gate : Arrays.asList(null, sparse)) {
                 MatrixCodec.encodeSums(partialSums, gate, buffer);
                 MatrixCodec.decodeSums(buffer, gate, decodedSums, gate == null);
@@ -202,7 +200,7 @@ public final class KernelCalibration {
             for (MatrixCodec.Effort effort : List.of(MatrixCodec.Effort.SPARSE, MatrixCodec.Effort.TIGHT)) {
                 MatrixCodec.encode(dense, sparse, effort, buffer);
                 MatrixCodec.decode(buffer, out);
-                for (Matrix values : List.of(dense, sparse, rounded, sums)) {
+                for (Matrix values : List.of(dense, sparse, rounded, sums, integers)) {
                     MatrixCodec.encode(values, null, effort, buffer);
                     MatrixCodec.decode(buffer, out);
                 }

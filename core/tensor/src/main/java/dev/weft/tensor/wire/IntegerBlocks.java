@@ -43,7 +43,7 @@ final class IntegerBlocks {
     /** Above this biased exponent an anchor might not be finite. */
     private static final int EXPONENT_MAX = 253 - BITS_MAX;
 
-    private static final VectorSpecies<Byte> NARROW =
+    static final VectorSpecies<Byte> NARROW =
             VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(Long.SIZE, LANES * Byte.SIZE)));
 
     private IntegerBlocks() {}
@@ -99,7 +99,7 @@ final class IntegerBlocks {
         return Integer.SIZE - Integer.numberOfLeadingZeros(magnitude);
     }
 
-    private static int largest(long values, int count) {
+    static int largest(long values, int count) {
         IntVector most = IntVector.zero(INTS);
         for (long i = 0; i < count; i += LANES) {
             most = IntVector.fromMemorySegment(INTS, ALL, values + i * Float.BYTES, ORDER)

@@ -12,8 +12,8 @@ import java.lang.ref.Reference;
  *
  * <p>A message has a header of four little-endian integers: version and form, rows, columns, and its own length. The
  * plain form goes on with all elements; the sparse form with a bitmap of those that are not +0, and their values; the
- * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link IntegerRows} at any
- * effort, and partial sums as {@link SumRows}. No form depends on the width of the machine's vectors.
+ * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link ByteRows} or, at the
+ * highest effort or with a gate, as {@link IntegerRows}, and partial sums as {@link SumRows}. No form depends on the width of the machine's vectors.
  */
 public final class MatrixCodec {
     /** How much processor time to spend on saving bytes. The order is part of the format. */
@@ -35,6 +35,7 @@ public final class MatrixCodec {
     private static final Effort[] FORMS = Effort.values();
     private static final int INTEGERS = FORMS.length;
     private static final int SUMS = INTEGERS + 1;
+    private static final int BYTES = SUMS + 1;
 
     private MatrixCodec() {}
 
@@ -51,6 +52,10 @@ public final class MatrixCodec {
     public static long encode(Matrix in, Matrix gate, Effort effort, MemorySegment out) {
         long start = Raw.address(out, Math.toIntExact(maxBytes(in.rows(), in.cols())));
         long body = start + HEADER_BYTES;
+        long bytesEnd = gate == null && effort != Effort.TIGHT ? ByteRows.encode(in, body) : IntegerBlocks.NOT_INTEGERS;
+        if (bytesEnd != IntegerBlocks.NOT_INTEGERS) {
+            return writeHeader(BYTES, in, bytesEnd - start, out);
+        }
         long integersEnd = new IntegerRows(in, in.cols(), gate).encode(body);
         if (integersEnd != IntegerBlocks.NOT_INTEGERS) {
             Reference.reachabilityFence(gate);
@@ -119,23 +124,24 @@ public final class MatrixCodec {
      */
     public static void decode(MemorySegment in, Matrix out) {
         int form = readForm(in, out);
-        require(form <= INTEGERS, "its form is unknown");
+        require(form <= INTEGERS || form == BYTES, "its form is unknown");
         long length = Integer.toUnsignedLong(in.get(INT, 12));
         long start = Raw.address(in, length);
         if (form == INTEGERS) {
             new IntegerRows(out, out.cols(), null).decode(start + HEADER_BYTES, start + length);
-            Reference.reachabilityFence(in);
-            Reference.reachabilityFence(out);
-            return;
-        }
-        switch (FORMS[form]) {
-            case PLAIN -> {
-                requireRoom(HEADER_BYTES + (long) out.rows() * out.cols() * Float.BYTES, length);
-                plain(in, out).copyTo(out);
+        } else if (form == BYTES) {
+            ByteRows.decode(start + HEADER_BYTES, start + length, out);
+        } else {
+            switch (FORMS[form]) {
+                case PLAIN -> {
+                    requireRoom(HEADER_BYTES + (long) out.rows() * out.cols() * Float.BYTES, length);
+                    plain(in, out).copyTo(out);
+                }
+                case SPARSE -> Bitmaps.decode(start + HEADER_BYTES, start + length, out);
+                case TIGHT -> TightRows.decode(start + HEADER_BYTES, start + length, out);
             }
-            case SPARSE -> Bitmaps.decode(start + HEADER_BYTES, start + length, out);
-            case TIGHT -> TightRows.decode(start + HEADER_BYTES, start + length, out);
         }
+        Reference.reachabilityFence(out);
         Reference.reachabilityFence(in);
     }
 
