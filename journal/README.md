@@ -34,6 +34,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Leaving out zeros](skipping-zeros.md) | A kernel for what ReLU leaves, which gives the same bits |
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
+| [8-bit precision](int8-precision.md) | Which products run on integers, where values are rounded, and who gets it unasked |
 | [The round trip](round-trip.md) | Why a long mixed sum is two chains that meet, and how hops were made shorter and fewer |
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
