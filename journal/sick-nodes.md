@@ -15,7 +15,7 @@ A reply names only the nodes that are not well, and reading a verdict is a looku
 | Equal probes on every node: a read of 64 kB past the cache and a sync each second, and a megabyte each way every five | Real reads differ in size and in cache hits, so they cannot be compared. And a node that gets no work would give no evidence, and never come back. We did not build that design |
 | A node stands out if it is 8 times slower than the median of the others (4 for links and silences), and above a floor | A cluster that is slow everywhere blames nobody. A link that is a tenth as fast must be found |
 | It must stand out for 8 s without a break | A busy node is fast now and then, and a sick one never. An average would convict for one long stall |
-| A time that the node's own work explains counts neither way | A job may run on a few nodes only. A disk is excused by the bytes that the process has just moved, at 50 MB/s, and a link if a call of the node to itself is nearly as slow |
+| A time that the node's own work explains is not held against it | A job may run on a few nodes only. A disk is excused by the bytes that the process has just moved, at 50 MB/s, and a link if a call of the node to itself is nearly as slow |
 | 15 s of health clear it, doubled at each relapse. At most a third are blamed | Each change of verdict costs a job a new layout |
 
 The limits were reasoned, and then tried on injected faults. They have not been tuned on failing hardware.
@@ -24,9 +24,25 @@ The limits were reasoned, and then tried on injected faults. They have not been 
 
 A read that takes five times the usual, and at least 40 ms, is raced by the next copy (`ReadRace`). A shorter timeout would have been simpler, but a call that times out closes all connections to its peer, and the late copy may be the only good one.
 A blocked read of the node's own disk cannot be called back, so it runs on another thread and into another buffer. Small reads skip that while the disk has just answered in time.
+From the system's cache, on three shared cores of a Zen 5, a read of 1 MB went from 113–144 µs to 232–259, one of 256 kB from 26–32 to 136–159, and one of 64 kB stayed at 12–15.
+We could have spared large reads too while the disk is timely, but a disk that hangs in the middle of a scan would then hang the scan.
 
 A write waits for a slow holder until the verdict, and then turns to another group. We do not race writes, because each stopgap group raises the chance that several failed disks make up one.
 For the same safety a sick node still gets its copy if the file would otherwise have fewer, or lie in one rack. So on three nodes a slow disk still slows appends.
+
+## What it gained
+
+`weft bench analysts --sick`, with a dedicated gateway, five workers, a job and 6 queries a second, on eight shared and busy cores. A preloaded library slowed one worker's disk. Each cell is the p99 in ms of lookups, scans and appends in 30 s of one run, so for the last two it is the worst of 18 to 32.
+
+| | Before | After, first 30 s | After, next 30 s |
+|---|---|---|---|
+| Healthy | 253, 787, 405 | | 2,154, 4,683, 3,215 |
+| 100 ms for a read | 360, **4,577**, 527 | 2,059, 2,731, 1,921 | 459, 2,265, 880 |
+| 300 ms for a sync | 325, 772, 552 | 523, 1,329, 2,140 | 348, 1,483, 623 |
+| Paused for 3 s of 4 | 175, **3,434**, **3,249** | 114, 3,577, 3,363 | 180, 655, 259 |
+
+A simulation ran on the same cores during the new build's run, most heavily at first, so only its last row compares well. The slow syncs did not show in the old build's run, probably because the appends went to a group without that worker.
+The judge found each fault within about ten seconds, took the node back afterwards, and blamed no other node in spite of that load. The race and the verdicts were measured only together.
 
 ## Announced absences
 

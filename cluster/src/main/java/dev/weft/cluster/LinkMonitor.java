@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import com.google.common.collect.EvictingQueue;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.health.Evidence.Reading;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 
 /**
  * Times a megabyte to a few other nodes and back. Only the best time counts, since any one peer may be slow or busy
@@ -38,6 +40,9 @@ final class LinkMonitor implements AutoCloseable {
     /** A lasting slowness is probed closely only until the judge has had its proof, since the probes burden the link. */
     private static final int DOUBTFUL_ROUNDS_MAX = 10;
 
+    /** The judge hears the best of so many rounds, since two unlucky ones at the calm pace would be proof enough for it. */
+    private static final int ROUNDS_REMEMBERED = 3;
+
     /** How many round trips TCP needs to get a megabyte under way after a pause, however fast the link is. */
     private static final int SLOW_START_ROUND_TRIPS = 8;
 
@@ -45,6 +50,7 @@ final class LinkMonitor implements AutoCloseable {
     private final Rpc rpc;
     private final ByteBuffer filler = ByteBuffer.allocate(BYTES);
     private final Map<String, Double> roundTripMillisByPeer = new HashMap<>();
+    private final Queue<Reading> recent = EvictingQueue.create(ROUNDS_REMEMBERED);
     private final BackgroundLoop loop;
     private volatile Optional<Reading> last = Optional.empty();
     private double bestEverMillis = Double.POSITIVE_INFINITY;
@@ -69,12 +75,21 @@ final class LinkMonitor implements AutoCloseable {
             bestEverMillis = Math.min(bestEverMillis, best);
             if (Measure.TRANSFER.isHarmless(best) || (last.isPresent() && best < 2 * bestEverMillis)) {
                 doubtfulRounds = 0;
-                last = Optional.of(new Reading(best, !Measure.TRANSFER.isHarmless(best) && isProcessorToBlame(best)));
+                record(best);
                 return;
             }
         }
         doubtfulRounds++;
-        last = Double.isFinite(best) ? Optional.of(new Reading(best, isProcessorToBlame(best))) : Optional.empty();
+        if (Double.isFinite(best)) {
+            record(best);
+        } else {
+            last = Optional.empty();
+        }
+    }
+
+    private void record(double millis) {
+        recent.add(new Reading(millis, !Measure.TRANSFER.isHarmless(millis) && isProcessorToBlame(millis)));
+        last = recent.stream().min(Comparator.comparingDouble(Reading::millis));
     }
 
     /** A call to itself needs no link. If that is nearly as slow, the node is busy, or its cipher is not compiled yet. */

@@ -39,6 +39,11 @@ final class Charge {
         }
     }
 
+    /** The node has looked ill for so much longer, but its own work explains that. */
+    void excuse(long millis) {
+        suspectMillis = Math.max(0, suspectMillis - millis);
+    }
+
     /** Drops the charge, but remembers the convictions. */
     void dismiss() {
         suspectMillis = 0;

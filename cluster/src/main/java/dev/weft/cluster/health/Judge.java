@@ -172,7 +172,9 @@ public final class Judge {
             double peers = medianWithout(sorted, reading.millis());
             if (!measure.standsOut(reading.millis(), peers)) {
                 charge.improve(millis);
-            } else if (!reading.busy()) {
+            } else if (reading.busy()) {
+                charge.excuse(millis);
+            } else {
                 charge.worsen(millis, measure.compare(reading.millis(), peers));
                 if (charge.isProven() && mayBlame(member)) {
                     charge.convict();

@@ -72,9 +72,9 @@ final class SicknessTest {
     }
 
     @Test
-    void aNodeWhoseOwnWorkExplainsItsTimesIsNotBlamed() {
+    void aNodeWhoseOwnWorkExplainsMostOfItsTimesIsNotBlamed() {
         var busy = new Evidence(List.of(), Map.of(Measure.SYNC, new Reading(9000, true)), Map.of());
-        pass(120, node -> node == 3 ? Optional.of(busy) : syncs(2));
+        pass(120, node -> node != 3 ? syncs(2) : now % 5000 < 1000 ? syncs(9000) : Optional.of(busy));
         assertThat(everBlamed).isEmpty();
     }
 

@@ -248,7 +248,9 @@ public final class FileReader {
     }
 
     private boolean readOwn(Range range, ByteBuffer into) {
-        return copies.knows(range.file()) && lookOnDisk(range, into) == Finding.READ;
+        return copies.knows(range.file())
+                && cluster.membership().isFitFor(Duty.READS, self)
+                && lookOnDisk(range, into) == Finding.READ;
     }
 
     private Answer look(Optional<Holder> holder, Range range) {
