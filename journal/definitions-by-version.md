@@ -35,3 +35,6 @@ matrix's. First moments and pending changes start at zero, and the average is wi
 It is a statement and not a job: nothing is changed until its one commit, and sending it again does no harm. Nodes write files of 128 MB, 16 MB at a time.
 Seven layers went from 300 to 4,000 units (7 MB to 1.16 GB of state) in 6.1 s on four nodes of one busy Zen 5 EPYC, and in 5.4 s with a worker killed on the way. Both
 had one fingerprint, and the predictions kept their bits.
+
+Two layers went from 100 to 800 units after 300 iterations on flights. With the default optimizer the held-out loss went on falling, from 0.4725 to 0.4716 in 50 iterations. With plain Adam, whose rate ignores the width,
+it rose from 0.4768 to 0.4802 before it fell to 0.4749. In 8 bits, new units share a segment's scale with old ones, and probabilities moved by up to 0.004.

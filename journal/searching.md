@@ -29,3 +29,14 @@ A spool holds positions in one endless order, and only its index knows the batch
 since a job's scan is cancelled when its round ends. Trials on one node share the segments that it has fetched and sorted, but not their order, of which a segment keeps only two passes.
 
 Left to the planner, every small trial would choose the same nodes. So a trial is first offered only its share of them.
+
+One job and a search of twelve, in turn, each for a tenth of a pass over three million flights. Four nodes shared eight cores of a Zen 5 EPYC at a load of 50 to 70. Each made one spool of 5.1 MB and one draw.
+
+| Seconds | One job | Twelve trials |
+|---|---|---|
+| Sampling | 13.5, 9.8, 9.3, 7.8 | 10.7, 10.9, 10.6, 7.5 |
+| Drawing held-out rows, which a search does beside its sampling | 5.4, 3.8, 3.8, 4.0 | 6.4, 6.3, 6.7, 4.5 |
+| The whole statement; the first met cold nodes | 34.6, 19.1, 17.8, 17.2 | 30.2, 26.5, 23.3, 18.7 |
+
+The trials together decode three times the rows of one job from the spool. That was not timed apart. On a table of 3,549 rows, all 48 trials were done after 24 s. Several were twins,
+since Muon is Adam on one hidden layer, so the optimizer of such a model is not varied.

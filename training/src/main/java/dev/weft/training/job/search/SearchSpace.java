@@ -90,7 +90,11 @@ public final class SearchSpace {
                 "batch_size",
                 Stream.of(batchSize / 2, batchSize * 4)
                         .filter(size -> size >= 1 && size <= ModelOptions.BATCH_SIZE_MAX));
-        options.optimization().ifPresent(_ -> others.put("optimizer", Stream.of("adam", "muon")));
+        // Muon differs from Adam only between two hidden layers.
+        if (options.optimization().isPresent()
+                && options.network().map(network -> network.hidden().size() > 1).orElse(true)) {
+            others.put("optimizer", Stream.of("adam", "muon"));
+        }
         options.network().filter(network -> !network.hidden().isEmpty()).ifPresent(network -> {
             others.put("hidden", shapesAround(network));
             others.put("dropout", Stream.of(0.0, 0.1));
