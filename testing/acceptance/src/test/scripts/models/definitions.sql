@@ -56,7 +56,8 @@ SHOW CREATE MODEL twin FOR VERSION AS OF 3;
 >     extrapolate_dates = false,
 >     keep_versions = 3,
 >     keep_jobs = 7,
->     geometry = 'block = 128')
+>     geometry = 'block = 128',
+>     precision = 'float32')
 > AS SELECT * FROM lines
 > USING RECURSIVE
 >     w[0] AS (constant_blocks(1, 1, 1)),
