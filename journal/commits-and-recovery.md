@@ -67,7 +67,7 @@ failing node names a peer. A node that fails drops its other links, so the accus
 follows them to their end, a node that accuses nobody or a circle. That node is left out for 20 s, and twice as long each
 further time, until it has been well for half an hour. If most nodes seem to fail at once, nobody is left out, since it was more likely the driver that was cut off.
 At first this was tested only in simulation and with paused processes. The [fault campaign](fault-campaign.md) has since put it through real
-one-way partitions and broken links.
+one-way partitions and broken links. The bans have since [passed to the cluster's judge](leaving-and-joining.md#who-decides).
 
 ## Lost versions
 

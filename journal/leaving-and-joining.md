@@ -52,3 +52,23 @@ Before all that the newcomer binds the program, which takes a cold node seconds.
 A version is committed when all nodes that had joined by then have saved it. The check that the tiles cover the model, and the fencing, are as before.
 
 Leaving in place was not built. It would spare one commit and a load from the nodes' own disks, but a sick node would have to send its tiles, and places would need renumbering. So a job with a large `commit_every` keeps an absent node until its next multiple.
+
+## What a kill costs
+
+Twelve nodes of one thread and 1 GB shared eight cores of a busy Zen 5 EPYC, and trained five layers of 3,072 at about 0.45 s an iteration. A worker was killed five minutes after an earlier kill, and started again 20 s later.
+The machine's load changed too much for a quiet run to be compared, so these are the parts, from the log and `system.iterations`. It is one kill.
+
+| | Seconds |
+|---|--:|
+| Until the attempt is closed | 0.13 |
+| Planning and opening the next | 0.27 |
+| Loading and connecting, beyond two usual iterations | 0.5 |
+| Twelve unsaved iterations and a part, computed again | 5.7 |
+| One node of twelve is missing for 52 s, of which it took 30 to start (computed from its share) | 4.3 |
+| Taking it in | Lost in the noise |
+
+That is 10.9 s of 300, which leaves 96%. The two large parts are those that layouts cannot touch. The unsaved work is [already at Young's optimum](commits-and-recovery.md#how-often-to-commit-and-how-long-to-wait), so only cheaper commits would cut it.
+On `rack`, where a commit delays training by about 0.4 s, that optimum alone costs 15 s of 300, so we expect it to stay below 95% there. A job's first kill costs more, since it then commits as on a quiet night.
+
+In the same run a node that paused for 3 s of every 4 was judged sick after 9.8 s, and the job ran without it after 15.1 s. An announced node was left at a commit 5 s after `weft away`, and the next attempt opened 40 ms later.
+On six nodes, a run with a killed worker, an announced restart and a killed leader had the fingerprint of a quiet run at version 447.

@@ -31,7 +31,7 @@ can go wrong: a failure during a move ends the attempt like any other.
   more than 10% apart is the layout searched again.
 - The move is a frame without operators (`TileMoves`), made of the same sends and receives as any other.
 - A frame keeps its shares, so frames of long iterations shrink to one iteration while shares keep changing (`ScheduleStream`).
-- A plan that is short of memory has no room for two tilings, and still changes by a new attempt.
+- A plan that is short of memory has no room for two tilings, and [spills tiles on their way](#settling).
 
 ## Which speed to believe
 
@@ -70,6 +70,21 @@ drew the same picture, and gave these seconds an iteration:
 Too much is bad again, because gradients, which fill the gaps, exist only once errors have come back. Spreading the intake
 over more or less of the iteration, decoding messages later, and wider pieces each gained 1% or less, or lost. We did not
 measure this rule alone on real machines, only [everything together](runs-on-real-machines.md).
+
+## Settling
+
+On 997 nodes of 1.7 GB a job closed three healthy attempts in five minutes, for gains that never came. Size was not the cause, but memory: without a tenth to spare, new shares took a new attempt. Six nodes of 1 GB did the same.
+That caution was needless, since the pool spills whatever is not in use. `ShortOfMemoryTest` moves tiles within the least budget that the planner accepts. A plan that would need a window of rows, or waits for saves, where the running one has none, is passed over.
+
+A shift that has not given half of its promise by the next review now raises the gain that is asked of the next by 4 points. Every other review takes a tenth of that distrust away. A node that really slows down still gets through at once.
+These are single runs of `weft bench simulate --precision mixed`, on the recorded speeds:
+
+| | Before | With distrust |
+|---|---|---|
+| `rack`, 80 iterations | 5.67 s, 21 shifts | 5.65 s, 9 shifts |
+| `quarter`, 30 iterations | 6.57 s, 18 shifts | 6.58 s, 7 shifts |
+
+We had expected it to cost something. The layout is also searched again only if it is more uneven than the last search left it. By itself that changed nothing on `rack`; it is meant for tiles of a few blocks, where it was not measured.
 
 ## Not known
 

@@ -2,11 +2,10 @@
 
 - **Area:** jobs
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** reading the code for the cause of a run with slow syncs (seed 92028), on a84f818c
 - **Reproduction:** none
-- **Test:** `JobStateMachineTest.aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne`, which shows the wait for a node's share, and not that for a leader
-- **Known issue:** A node whose disk takes many seconds for each sync, but under 30, stays in its jobs, and a gateway with such a disk keeps the lead. Each commit then waits for that disk, which can take over a minute, and some reads may wait too. Nothing is lost. Stop that node, and the others go on without it.
+- **Test:** `JobStateMachineTest.aNodeWhoseDiskAloneIsSlowIsLeftOutAsSoonAsAPausedOne`, `SickAndAbsentNodesTest.aLeaderWithSlowSyncsHandsOverAndIsTakenBack`
 
 **How it showed.** In [a run of `weft faults`](../promise-checks.md#after-the-third-batch-of-fixes), one gateway's syncs were slow for 34 s, and no version was committed for 42.8 s. The target is 30 s if a node stands still altogether.
 In the six such faults of seed 92401 the slow node was never left out of the job.
@@ -19,8 +18,7 @@ At one sound gateway, at which five writes were waiting, reads of `system.jobs`,
 If that node leads, the commit also waits for its copy of the manifest and for its log, since Ratis commits nothing that the leader has not synced. So does every other change to the catalog.
 Its heartbeats need no disk, so nobody calls an election, and `LeaderHandover` goes by the same 30 s.
 
-**Fix.** None has been tried. A lower limit will not do, since a sound disk may take that long behind a large model's tiles, and every change of nodes or of the leader costs an attempt.
-A disk would have to be judged against the others that have as much to write, with a bound on how many are left out, and that needs runs on real disks to tune it.
+**Fix.** The `Judge` compares each node's syncs with its peers'. A job [leaves a node that is found sick](../leaving-and-joining.md#who-decides), and such a gateway hands over the lead.
 
 **Cost.** None.
 
