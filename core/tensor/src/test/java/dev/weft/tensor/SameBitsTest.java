@@ -13,8 +13,6 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -28,22 +26,21 @@ final class SameBitsTest {
     /** Of float32, and of what mixed precision adds. */
     private static final String DIGEST = "ddf39b28f46f888d e3cf23f8e398d93c";
 
-    /** The flags are ignored where they do not apply. Warm, because the JIT has miscompiled a kernel before. */
+    private static final String INTEGER_DIGEST = "998f82fac683d56";
+
+    /** Warm, because the JIT has miscompiled a kernel before. */
     @ParameterizedTest
-    @CsvSource({"-Xint, cold", "-XX:MaxVectorSize=16, cold", "-XX:UseAVX=2, warm", "-XX:+UseSerialGC, warm"})
-    void onEveryKindOfMachine(String flag, String state) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:+IgnoreUnrecognizedVMOptions",
-                        flag,
-                        "--add-modules=jdk.incubator.vector",
-                        "--class-path=" + System.getProperty("java.class.path"),
-                        Digest.class.getName(),
-                        state)
-                .redirectErrorStream(true)
-                .start();
-        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                .contains("digests [" + DIGEST + "]");
+    @CsvSource({
+        "-Xint, ONEDNN_MAX_CPU_ISA=AVX512_CORE, cold",
+        "-XX:MaxVectorSize=16, -Dweft.onednn=false, cold",
+        "-XX:UseAVX=2, -Dweft.onednn=false, cold",
+        "-XX:+UseSerialGC, -Dweft.onednn=false, cold",
+        "-XX:UseAVX=2, ONEDNN_MAX_CPU_ISA=AVX2, warm",
+        "-XX:+UseSerialGC, ONEDNN_MAX_CPU_ISA=ALL, warm"
+    })
+    void onEveryKindOfMachine(String flag, String library, String state) throws IOException {
+        assertThat(FreshJvm.run(List.of(flag, library), Digest.class, state))
+                .contains("digests [" + DIGEST + "]", "integers [" + INTEGER_DIGEST + "]");
     }
 
     static final class Digest {
@@ -54,14 +51,29 @@ final class SameBitsTest {
 
         static void main(String[] arguments) {
             Set<String> digests = new TreeSet<>(Set.of(compute()));
+            Set<String> integers = new TreeSet<>(Set.of(multiplyIntegers()));
             if (arguments[0].equals("warm")) {
                 KernelCalibration.warmUp();
                 // Enough for the kernels that the warm-up leaves out to be compiled too.
                 for (int run = 0; run < 1000; run++) {
                     digests.add(compute());
+                    integers.add(multiplyIntegers());
                 }
             }
-            System.out.println("digests " + digests);
+            System.out.println("digests " + digests + ", integers " + integers);
+        }
+
+        private static String multiplyIntegers() {
+            int inner = Quantization.SEGMENT + 30;
+            Matrix x = apply(new Formula.Random(Distribution.NORMAL, 0));
+            Matrix a = new Matrix(x.data(), 9, inner, inner);
+            Matrix b = new Matrix(x.data(), inner, 12, 12);
+            Matrix c = Matrix.zeros(9, 12);
+            Products.multiply(
+                    a, false, b, false, c, false, Summation.inAnyOrder(Quantization.SIGNED, Grid.of(inner)), 0);
+            Matrix mirrored = Matrix.zeros(12, 9);
+            Products.multiply(b, true, a, true, mirrored, false, Summation.inOrder(Quantization.UNSIGNED), 0);
+            return Long.toHexString(Fingerprint.of(mirrored, Fingerprint.of(c, 0, 0, 0), 0, 0));
         }
 
         private static String compute() {
