@@ -1,5 +1,6 @@
 package dev.weft.bench;
 
+import dev.weft.bench.kernels.IntegerPeak;
 import dev.weft.harness.Command;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,22 +10,33 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
-/** The yardstick: what numpy's OpenBLAS does with all cores busy. */
+/** The yardsticks: what numpy's OpenBLAS does in float32, and oneDNN with bytes, with all cores busy. */
 @CommandLine.Command(name = "peak", description = "Prints this machine's native BLAS rate, in GFLOP/s over all cores.")
 final class Peak implements Runnable {
+    @CommandLine.Option(names = "--int8", description = "Print oneDNN's rate with 8-bit integers instead.")
+    boolean integers;
+
     @Override
     public void run() {
-        System.out.printf(Locale.ROOT, "%.1f%n", gigaflops(allowedCores()));
+        System.out.printf(Locale.ROOT, "%.1f%n", integers ? integerGigaops(allowedCores()) : gigaflops(allowedCores()));
     }
 
     static double gigaflops(List<Integer> cores) {
-        String script = Resources.text("peak.py");
+        return sumOver(cores, List.of("python3", "-c", Resources.text("peak.py")));
+    }
+
+    static double integerGigaops(List<Integer> cores) {
+        return sumOver(cores, IntegerPeak.command());
+    }
+
+    private static double sumOver(List<Integer> cores, List<String> command) {
         List<CompletableFuture<Command>> probes = cores.stream()
-                .map(core -> CompletableFuture.supplyAsync(
-                        () -> Command.run("taskset", "-c", core.toString(), "python3", "-c", script),
-                        Thread::startVirtualThread))
+                .map(core -> Stream.concat(Stream.of("taskset", "-c", core.toString()), command.stream())
+                        .toArray(String[]::new))
+                .map(words -> CompletableFuture.supplyAsync(() -> Command.run(words), Thread::startVirtualThread))
                 .toList();
         return probes.stream()
                 .mapToDouble(

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** Another system that trains the same network on the same cores. Only its steady iterations are timed. */
 enum Peer {
     DDP("PyTorch DDP"),
+    DDP_BFLOAT16("PyTorch DDP in bfloat16"),
     ZERO3("PyTorch ZeRO-3"),
     PIPELINE("PyTorch pipeline"),
     MLLIB("Spark MLlib");

@@ -44,6 +44,9 @@ final class Training implements Callable<Integer> {
     @Option(names = "--peak", description = "With --server: the sum of `weft bench peak` over all workers.")
     double peakGigaflops;
 
+    @Option(names = "--peak-int8", description = "Likewise, the sum of `weft bench peak --int8`.")
+    double peakIntegerGigaops;
+
     @Option(names = "--seconds", description = "How long to train (default: ${DEFAULT-VALUE}).")
     int seconds = 240;
 
@@ -180,6 +183,7 @@ final class Training implements Callable<Integer> {
         }
         cores = cores.subList(0, workers * coresPerNode);
         peakGigaflops = Peak.gigaflops(cores);
+        peakIntegerGigaops = Peak.integerGigaops(cores);
         int exitCode = runLocally();
         for (Peer peer : peers) {
             compare(peer, cores);
@@ -337,6 +341,7 @@ final class Training implements Callable<Integer> {
         figures.put("batch", batch);
         figures.put("optimizer", optimizer);
         figures.put("peak_gigaflops", peakGigaflops);
+        figures.put("peak_int8_gigaops", peakIntegerGigaops);
         figures.put("seconds", elapsed);
         figures.put("version", done);
         figures.put("fingerprint", last.get(1));
@@ -436,6 +441,10 @@ final class Training implements Callable<Integer> {
         boolean counts = peakGigaflops > 0 && !skipZeros;
         figures.put("share_" + key, counts ? gigaflops / peakGigaflops : null);
         String share = counts ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops) : "";
+        if (peakIntegerGigaops > 0 && !skipZeros) {
+            figures.put("share_int8_" + key, gigaflops / peakIntegerGigaops);
+            share += String.format(Locale.ROOT, ", %.1f%% of the 8-bit peak", 100 * gigaflops / peakIntegerGigaops);
+        }
         System.out.printf(Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, rate, gigaflops, share);
     }
 

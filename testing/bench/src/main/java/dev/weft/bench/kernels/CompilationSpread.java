@@ -55,13 +55,17 @@ public final class CompilationSpread implements Callable<Integer> {
     }
 
     private double inFreshJvm() {
+        String[] command = freshJvm(CompilationSpread.class, flags).toArray(String[]::new);
+        return Double.parseDouble(Command.run(command).orThrow().out().strip());
+    }
+
+    static List<String> freshJvm(Class<?> main, List<String> flags) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NODE_FLAGS);
         command.addAll(flags);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), CompilationSpread.class.getName()));
-        return Double.parseDouble(
-                Command.run(command.toArray(String[]::new)).orThrow().out().strip());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+        return command;
     }
 
     public static void main(String[] arguments) {

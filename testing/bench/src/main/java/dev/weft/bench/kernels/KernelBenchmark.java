@@ -7,7 +7,9 @@ import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.Input;
 import dev.weft.tensor.Formula.Unary;
 import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.Grid;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
@@ -17,6 +19,7 @@ import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.SegmentSums;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -37,6 +40,7 @@ public final class KernelBenchmark implements Runnable {
 
     private enum Group {
         PRODUCTS,
+        INT8,
         THIN,
         PACKING,
         ELEMENTS,
@@ -56,8 +60,9 @@ public final class KernelBenchmark implements Runnable {
         for (Group group : groups == null ? List.of(Group.values()) : groups) {
             switch (group) {
                 case PRODUCTS -> products();
+                case INT8 -> integers();
                 case THIN -> thin();
-                case PACKING -> packing();
+                case PACKING -> packing(Summation.FLOAT32);
                 case ELEMENTS -> elements();
                 case WIRE -> wire();
             }
@@ -73,6 +78,21 @@ public final class KernelBenchmark implements Runnable {
         product("gradient", SIDE, 256, SIDE, 256, SIDE, true);
         product("gradient", SIDE, 512, SIDE, 256, SIDE, true);
         product("gradient", 2048, 512, 2560, 256, 2560, true);
+    }
+
+    private static void integers() {
+        System.out.printf(
+                "%s: %.0f billion operations a second in cache%n",
+                SegmentSums.source(), KernelCalibration.measureIntegerOperations() / 1e9);
+        Summation inOrder = Summation.inOrder(Quantization.UNSIGNED);
+        Summation inAnyOrder = Summation.inAnyOrder(Quantization.UNSIGNED, Grid.of(SIDE));
+        for (int rows : new int[] {64, 128, 256}) {
+            product("int8 in order", rows, SIDE, SIDE, rows, 1024, false, inOrder);
+            product("int8 on a grid", rows, SIDE, SIDE, rows, 1024, false, inAnyOrder);
+            product("int8 gradient", SIDE, 4 * rows, SIDE, SIDE, 1024, true, inOrder);
+        }
+        product("int8 ragged", 101, 1009, 1013, 104, 1024, false, inOrder);
+        packing(inOrder);
     }
 
     private static void thin() {
@@ -91,9 +111,18 @@ public final class KernelBenchmark implements Runnable {
     private static void product(
             String name, int m, int k, int n, int height, int width, boolean accumulate, Summation summation) {
         try (Arena arena = Arena.ofConfined()) {
-            Packed left = Products.packLeft(fill(arena, m, k, RELU), false, bytes(arena, Products.leftBytes(m, k)));
-            Packed right =
-                    Products.packRight(fill(arena, k, n, NORMAL), false, bytes(arena, Products.rightBytes(k, n)));
+            Packed left = Products.packLeft(
+                    fill(arena, m, k, RELU),
+                    false,
+                    false,
+                    summation.left(),
+                    bytes(arena, Products.leftBytes(m, k, summation.left())));
+            Packed right = Products.packRight(
+                    fill(arena, k, n, NORMAL),
+                    false,
+                    false,
+                    summation.right(),
+                    bytes(arena, Products.rightBytes(k, n, summation.right())));
             Matrix c = Matrix.allocate(arena, m, n);
             double nanos = medianNanos(() -> {
                 for (int row = 0; row < m; row += height) {
@@ -109,15 +138,21 @@ public final class KernelBenchmark implements Runnable {
         }
     }
 
-    private static void packing() {
+    private static void packing(Summation summation) {
         for (int[] shape : new int[][] {{SIDE, SIDE}, {2048, 2560}, {128, SIDE}, {512, 2048}}) {
             try (Arena arena = Arena.ofConfined()) {
                 Matrix matrix = fill(arena, shape[0], shape[1], NORMAL);
                 MemorySegment into = bytes(arena, 2 * matrix.data().byteSize() + (1 << 24));
                 for (boolean transpose : new boolean[] {false, true}) {
                     String suffix = transpose ? ", transposed" : "";
-                    perElement("left" + suffix, matrix, () -> Products.packLeft(matrix, transpose, into));
-                    perElement("right" + suffix, matrix, () -> Products.packRight(matrix, transpose, into));
+                    perElement(
+                            "left" + suffix,
+                            matrix,
+                            () -> Products.packLeft(matrix, transpose, false, summation.left(), into));
+                    perElement(
+                            "right" + suffix,
+                            matrix,
+                            () -> Products.packRight(matrix, transpose, false, summation.right(), into));
                 }
             }
         }

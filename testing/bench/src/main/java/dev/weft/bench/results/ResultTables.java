@@ -57,6 +57,7 @@ final class ResultTables {
             figure("Seconds", "seconds", "%.0f", 1),
             figure("Whole, samples/s", "samples_per_second_whole", "%,.0f", 1),
             figure("Share", "share_whole", "%.1f%%", 100),
+            figure("Of the 8-bit peak", "share_int8_whole", "%.1f%%", 100),
             figure("Steady, samples/s", "samples_per_second_steady", "%,.0f", 1),
             figure("Share", "share_steady", "%.1f%%", 100),
             figure("Arithmetic, s", "arithmetic_seconds", "%.2f", 1),

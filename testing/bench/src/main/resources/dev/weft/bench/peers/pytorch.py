@@ -1,6 +1,7 @@
 """The main job in PyTorch: a float32 ReLU network, softmax cross-entropy and plain SGD, on one batch held in memory.
 
   ddp       DistributedDataParallel over gloo. Every rank holds the whole model.
+  ddp_bfloat16  The same under autocast. It sends gradients as float32 or bfloat16, whichever a short trial finds faster.
   zero3     Weights are sharded evenly and gathered a layer ahead. Gradients are reduce-scattered.
   pipeline  GPipe over consecutive layers, with --replicas copies of the pipeline that add up their gradients.
 
@@ -25,7 +26,7 @@ import time
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("mode", choices=["ddp", "zero3", "pipeline"])
+    parser.add_argument("mode", choices=["ddp", "ddp_bfloat16", "zero3", "pipeline"])
     defaults = dict(ranks=8, inputs=256, width=2048, layers=12, classes=16, batch=4096, learning_rate=0.001,
                     replicas=1, micro_batches=16, warm_up=2, iterations=20)
     for name, default in defaults.items():
@@ -127,7 +128,7 @@ def wait(requests):
 # Each mode returns a function that trains for one iteration and gives this rank's share of the loss.
 
 
-def ddp():
+def ddp(autocast=False, send=None):
     features, labels = examples(RANK, args.ranks)
     modules = []
     for layer in range(args.layers):
@@ -135,16 +136,41 @@ def ddp():
         linear.weight.data, linear.bias.data = weights_and_biases(initial(layer), layer)
         modules += [linear, torch.nn.ReLU(inplace=True)]
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Sequential(*modules[:-1]), gradient_as_bucket_view=True)
+    if send:
+        model.register_comm_hook(None, send)
     optimizer = torch.optim.SGD(model.parameters(), args.learning_rate)
 
     def iterate():
         optimizer.zero_grad(set_to_none=True)
-        loss = F.cross_entropy(model(features), labels)
+        with torch.autocast("cpu", torch.bfloat16, enabled=autocast):
+            loss = F.cross_entropy(model(features), labels)
         loss.backward()
         optimizer.step()
         return loss.item() / args.ranks
 
     return iterate
+
+
+def send_as_bfloat16(_, bucket):
+    narrow = bucket.buffer().bfloat16().div_(args.ranks)
+    return dist.all_reduce(narrow, async_op=True).get_future().then(lambda done: bucket.buffer().copy_(done.value()[0]))
+
+
+def ddp_bfloat16():
+    if not torch.backends.mkldnn.is_available():
+        sys.exit("this PyTorch lacks oneDNN, without which bfloat16 is very slow")
+
+    def seconds_of(send):
+        iterate = ddp(True, send)
+        seconds = torch.zeros(args.warm_up + 3)
+        for iteration in range(len(seconds)):
+            start = time.perf_counter()
+            iterate()
+            seconds[iteration] = time.perf_counter() - start
+        dist.all_reduce(seconds)
+        return seconds[args.warm_up:].median()
+
+    return ddp(True, min([None, send_as_bfloat16], key=seconds_of))
 
 
 def zero3():
@@ -266,7 +292,7 @@ def main():
     os.environ.setdefault("MASTER_PORT", "15000")
     dist.init_process_group("gloo", init_method=os.environ.get("RENDEZVOUS", "env://"), rank=RANK,
                             world_size=args.ranks, timeout=datetime.timedelta(minutes=5))
-    iterate = dict(ddp=ddp, zero3=zero3, pipeline=pipeline)[args.mode]()
+    iterate = dict(ddp=ddp, ddp_bfloat16=ddp_bfloat16, zero3=zero3, pipeline=pipeline)[args.mode]()
     dist.barrier()
     seconds = []
     for iteration in range(1, args.warm_up + args.iterations + 1):
