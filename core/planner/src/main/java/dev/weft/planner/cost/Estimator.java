@@ -45,7 +45,7 @@ public final class Estimator {
      * How many times as fast as in float32 a core multiplies 8-bit integers, with their scales. A machine's speed and the price of its links
      * are always given in float32.
      */
-    private static final double INTEGER_SPEEDUP = 3;
+    public static final double INTEGER_SPEEDUP = 3;
 
     /** What a partial sum that adds in any order takes on a link. */
     private static final double BITS_PER_SUM = 8.3;

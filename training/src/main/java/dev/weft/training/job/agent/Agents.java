@@ -96,7 +96,7 @@ public final class Agents implements AutoCloseable {
                                 Optional.ofNullable(seatings.get(job)).map(Supplier::get)));
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
-        cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops());
+        cluster.rpc().handle(JobCalls.MEASURE, coreSpeedProbe::sustainedFlops);
         cluster.rpc().handle(JobCalls.CLOSE, run -> {
             close(run);
             return null;

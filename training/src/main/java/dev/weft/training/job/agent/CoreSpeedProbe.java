@@ -1,6 +1,7 @@
 package dev.weft.training.job.agent;
 
 import dev.weft.tensor.calibration.KernelCalibration;
+import dev.weft.training.job.protocol.Operands;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -41,8 +42,8 @@ final class CoreSpeedProbe implements AutoCloseable {
      * Measures the speed with all cores busy, for long enough that the other nodes, which are asked at the same moment,
      * are busy too.
      */
-    double sustainedFlops() {
-        return flops == 0 ? 0 : meanOfAllCores(CoreSpeedProbe::sustain);
+    double sustainedFlops(Operands operands) {
+        return flops == 0 ? 0 : meanOfAllCores(() -> sustain(operands));
     }
 
     private double meanOfAllCores(Supplier<Double> reading) {
@@ -57,8 +58,8 @@ final class CoreSpeedProbe implements AutoCloseable {
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
     }
 
-    private static double sustain() {
-        return DoubleStream.generate(KernelCalibration::measureFlops)
+    private static double sustain(Operands operands) {
+        return DoubleStream.generate(operands::measureFlops)
                 .limit(SUSTAINED_READINGS)
                 .skip(2)
                 .average()

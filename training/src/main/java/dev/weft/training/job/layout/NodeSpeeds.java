@@ -6,6 +6,7 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.Operands;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,13 +31,15 @@ final class NodeSpeeds {
 
     private final ClusterNode cluster;
     private volatile Map<String, Double> byNode = Map.of();
+    private volatile Operands operands = Operands.FLOATS;
 
     NodeSpeeds(ClusterNode cluster) {
         this.cluster = cluster;
     }
 
     /** The speeds by node id. A node that is missing is to be taken for a typical one. */
-    Map<String, Double> of(double iterationFlops) {
+    Map<String, Double> of(double iterationFlops, Operands multiplied) {
+        operands = multiplied;
         if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING && spansHosts()) {
             learn(cautious(measure(_ -> true)));
         }
@@ -45,9 +48,10 @@ final class NodeSpeeds {
 
     /** The speed of all cores of the measured nodes together. Each reading is the speed of one core. */
     double total(Map<String, Double> readings) {
-        return cluster.membership().members().stream()
-                .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())
-                .sum();
+        return operands.speedup()
+                * cluster.membership().members().stream()
+                        .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())
+                        .sum();
     }
 
     /**
@@ -110,7 +114,7 @@ final class NodeSpeeds {
 
     private double measure(Member member) {
         try {
-            return cluster.rpc().call(member, JobCalls.MEASURE, null, TIMEOUT);
+            return cluster.rpc().call(member, JobCalls.MEASURE, operands, TIMEOUT);
         } catch (RpcException _) {
             // Most nodes answer in a fifth of the time allowed.
             return FLOPS_OF_THE_SILENT;
