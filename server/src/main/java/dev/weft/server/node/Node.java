@@ -31,6 +31,7 @@ import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreFolder;
 import dev.weft.store.node.StoreNode;
+import dev.weft.tensor.product.SegmentSums;
 import dev.weft.training.job.CronRunner;
 import dev.weft.training.job.ThirdCopyService;
 import dev.weft.training.job.TrainingService;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** Everything that runs in one process, started from the bottom up and closed from the top down. */
@@ -78,6 +80,11 @@ final class Node implements AutoCloseable {
                 store,
                 access,
                 id -> SqlEngine.isServing(cluster.membership(), id)));
+        if (cluster.self().computes()) {
+            var kernel = CompletableFuture.supplyAsync(
+                    () -> Optional.of(SegmentSums.source()), Thread.ofPlatform().daemon()::start);
+            cluster.membership().publish(NodesExtension.KERNEL_REPORT, () -> kernel.getNow(Optional.empty()));
+        }
         extensions.add(audit);
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());

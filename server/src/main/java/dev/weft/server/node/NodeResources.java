@@ -12,6 +12,9 @@ record NodeResources(int threads, long memoryBytes, long heapBytes) {
     /** The memory that is set aside for classes, compiled code, thread stacks and socket buffers. */
     private static final long JVM_BYTES = 400L << 20;
 
+    /** The most that oneDNN allocates, if it meets products of every shape. One model takes about a third of that. */
+    private static final long LIBRARY_BYTES_MAX = 32L << 20;
+
     private static final long MEMORY_BYTES_MIN = 1L << 30;
 
     NodeResources {
@@ -31,6 +34,7 @@ record NodeResources(int threads, long memoryBytes, long heapBytes) {
 
     /** The most that model blocks, activations and batches may take. */
     long trainingBytes() {
-        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - scoringBytes());
+        long libraryBytes = Math.min(LIBRARY_BYTES_MAX, memoryBytes / 96);
+        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - libraryBytes - scoringBytes());
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
@@ -37,7 +38,7 @@ final class ArchiveTest {
     @Test
     void hasWhatAnOperatorInstallsAndNoTestTools() {
         assertThat(listing.lines())
-                .contains("weft/etc/node.conf", "weft/etc/weft.service", "weft/LICENSE")
+                .contains("weft/etc/node.conf", "weft/etc/weft.service", "weft/LICENSE", "weft/licenses/NOTICE.txt")
                 .noneMatch(name -> name.matches(
                         ".*/(weft-(bench|faults|harness|testkit|simulation|fuzz|acceptance)|junit|assertj)-.*"));
         assertThat(Command.run(launcher.toString(), "bench", "peak").err()).contains("this copy has no benchmarks");
@@ -77,6 +78,9 @@ final class ArchiveTest {
             assertThat(cluster.nodes())
                     .allSatisfy(node -> assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/cmdline")))
                             .contains(dir.toRealPath().resolve("weft/lib").toString()));
+            Await.until(
+                    "both nodes use oneDNN",
+                    () -> sql.doubleValue("SELECT count(*) FROM system.nodes WHERE int8_kernel LIKE 'onednn %'") == 2);
             cluster.weft("load", "points", rows.toString()).orThrow();
 
             sql.run("CREATE MODEL side WITH (label = 'above') AS TABLE points");

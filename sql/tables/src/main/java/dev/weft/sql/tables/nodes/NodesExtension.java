@@ -17,6 +17,9 @@ import java.util.function.Predicate;
 public record NodesExtension(
         Catalog catalog, Membership membership, Store store, Access access, Predicate<String> isServing)
         implements Extension {
+    /** The name of the text in a node's heartbeats that says what computes its 8-bit products. */
+    public static final String KERNEL_REPORT = "int8-kernel";
+
     @Override
     public List<TableProvider> tableProviders() {
         return List.of(new NodesTable(membership, store, isServing));

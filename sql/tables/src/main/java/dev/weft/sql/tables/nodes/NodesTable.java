@@ -52,7 +52,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("gateway_seats", BIGINT),
             new ColumnMetadata("kept_bytes", BIGINT),
             new ColumnMetadata("health", VARCHAR),
-            new ColumnMetadata("stop_waits_for", VARCHAR));
+            new ColumnMetadata("stop_waits_for", VARCHAR),
+            new ColumnMetadata("int8_kernel", VARCHAR));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -149,7 +150,11 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 verdict.standing().name().toLowerCase(Locale.ROOT),
                 away && membership.isAlive(member.id())
                         ? stopWaitsFor(member, status).orElse(null)
-                        : null);
+                        : null,
+                membership
+                        .lastReport(member.id())
+                        .flatMap(last -> last.report(NodesExtension.KERNEL_REPORT, String.class))
+                        .orElse(null));
     }
 
     /** What must happen before stopping a node costs nothing. */
