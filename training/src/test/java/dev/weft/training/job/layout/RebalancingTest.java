@@ -21,6 +21,7 @@ import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.Balancer.Proposal;
 import dev.weft.training.job.protocol.Capacity;
 import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.Operands;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
@@ -77,7 +78,16 @@ final class RebalancingTest {
 
     @BeforeEach
     void answerWhenMeasured() {
-        nodes.forEach(node -> node.rpc().handle(JobCalls.MEASURE, _ -> idleFlops));
+        nodes.forEach(node -> node.rpc()
+                .handle(JobCalls.MEASURE, operands -> operands == Operands.FLOATS ? idleFlops : idleFlops / 2));
+    }
+
+    @Test
+    void aNodeIsMeasuredWithTheOperandsOfTheJob() {
+        String id = nodes.getLast().self().id();
+        assertThat(speeds.of(0, Operands.INTEGERS)).isEmpty();
+        speeds.measureAgain(List.of(id));
+        assertThat(speeds.of(0, Operands.INTEGERS)).containsEntry(id, FLOPS / 2);
     }
 
     @Test
@@ -254,7 +264,7 @@ final class RebalancingTest {
         assertThat(next.assignment.workers()).hasSize(NODES - 1).doesNotContain(laggard);
         next.iterate(3, 1);
         speeds.learn(next.observations.lastingSpeeds());
-        assertThat(assign(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
+        assertThat(assign(AMPLE_BYTES, speeds.of(0, Operands.FLOATS)).workers()).doesNotContain(laggard);
     }
 
     @Test
@@ -347,7 +357,7 @@ final class RebalancingTest {
                                 MODEL,
                                 clusterPlanner.workers(),
                                 List.of(),
-                                speeds.of(0),
+                                speeds.of(0, Operands.FLOATS),
                                 Optional.empty())
                         .workers())
                 .hasSize(NODES);
@@ -357,7 +367,7 @@ final class RebalancingTest {
                                 MODEL,
                                 clusterPlanner.workers(),
                                 List.of(),
-                                speeds.of(0),
+                                speeds.of(0, Operands.FLOATS),
                                 Optional.empty())
                         .workers())
                 .hasSize(NODES - 1)
@@ -457,7 +467,7 @@ final class RebalancingTest {
         private NodeAssignment assignment;
 
         Run() {
-            this(new SpeedObservations(assign(AMPLE_BYTES, speeds.of(0))), SLOW);
+            this(new SpeedObservations(assign(AMPLE_BYTES, speeds.of(0, Operands.FLOATS))), SLOW);
         }
 
         Run(AttemptLayout attemptLayout, int slow) {
