@@ -14,6 +14,7 @@ import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
@@ -86,10 +87,24 @@ final class WarmUpTest {
                                     summation,
                                     0));
                 }
+                checkIntegers(x, w);
                 checkTheRest(z, Samples.normal(rows, cols, 3));
             }
         }
         System.out.println("done");
+    }
+
+    private static void checkIntegers(Matrix x, Matrix w) {
+        String shape = " %d x %d".formatted(x.rows(), w.cols());
+        Matrix z = Matrix.zeros(x.rows(), w.cols());
+        Matrix mirrored = Matrix.zeros(w.cols(), x.rows());
+        Matrix sums = Matrix.zeros(x.rows(), 2 * w.cols());
+        Summation inOrder = Summation.inOrder(Quantization.UNSIGNED);
+        Summation inAnyOrder = Summation.inAnyOrder(Quantization.SIGNED, Grid.of(x.cols()));
+        check("integers" + shape, () -> Products.multiply(w, true, x, true, mirrored, true, inOrder, 0));
+        check("partial sums" + shape, () -> Products.multiplyPartial(x, false, w, false, sums, true, inAnyOrder, 0));
+        check("adding them" + shape, () -> PartialSums.add(sums, sums));
+        check("finishing them" + shape, () -> PartialSums.finish(sums, z));
     }
 
     private static void checkTheRest(Matrix x, Matrix y) {

@@ -85,7 +85,8 @@ final class RebalancingTest {
     @Test
     void aNodeIsMeasuredWithTheOperandsOfTheJob() {
         String id = nodes.getLast().self().id();
-        assertThat(speeds.of(0, Operands.INTEGERS)).isEmpty();
+        speeds.learn(Map.of(id, FLOPS / 1.5));
+        assertThat(speeds.of(0, Operands.INTEGERS)).containsEntry(id, FLOPS / 1.5);
         speeds.measureAgain(List.of(id));
         assertThat(speeds.of(0, Operands.INTEGERS)).containsEntry(id, FLOPS / 2);
     }
