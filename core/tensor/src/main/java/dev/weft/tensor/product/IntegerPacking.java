@@ -91,7 +91,7 @@ final class IntegerPacking {
     }
 
     private void rightFromRows(int first, int lines) {
-        long lineBytes = padded(packed.inner()) + Matrix.ALIGNMENT;
+        long lineBytes = (long) padded(packed.inner()) + Matrix.ALIGNMENT;
         long words = WORDS.take(BAND * lineBytes).address();
         IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), SEGMENT)];
         Arrays.setAll(blocks, segment -> IntegerBlock.right(packed, segment * SEGMENT, first));

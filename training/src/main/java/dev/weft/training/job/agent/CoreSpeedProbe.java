@@ -1,7 +1,7 @@
 package dev.weft.training.job.agent;
 
 import dev.weft.tensor.calibration.KernelCalibration;
-import dev.weft.training.job.protocol.Operands;
+import dev.weft.training.job.protocol.OperandKind;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -42,7 +42,7 @@ final class CoreSpeedProbe implements AutoCloseable {
      * Measures the speed with all cores busy, for long enough that the other nodes, which are asked at the same moment,
      * are busy too.
      */
-    double sustainedFlops(Operands operands) {
+    double sustainedFlops(OperandKind operands) {
         return flops == 0 ? 0 : meanOfAllCores(() -> sustain(operands));
     }
 
@@ -58,7 +58,7 @@ final class CoreSpeedProbe implements AutoCloseable {
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
     }
 
-    private static double sustain(Operands operands) {
+    private static double sustain(OperandKind operands) {
         return DoubleStream.generate(operands::measureFlops)
                 .limit(SUSTAINED_READINGS)
                 .skip(2)

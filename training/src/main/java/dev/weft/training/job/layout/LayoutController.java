@@ -5,7 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.control.NodeProcessId;
-import dev.weft.training.job.protocol.Operands;
+import dev.weft.training.job.protocol.OperandKind;
 import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
@@ -202,7 +202,7 @@ public final class LayoutController {
     }
 
     private Map<String, Double> speedsFor(Model model) {
-        return speeds.of(iterationFlops(model), Operands.of(model.program()));
+        return speeds.of(iterationFlops(model), OperandKind.of(model.program()));
     }
 
     private static double iterationFlops(Model model) {

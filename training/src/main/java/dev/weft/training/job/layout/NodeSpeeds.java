@@ -6,7 +6,7 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.training.job.protocol.JobCalls;
-import dev.weft.training.job.protocol.Operands;
+import dev.weft.training.job.protocol.OperandKind;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,14 +31,14 @@ final class NodeSpeeds {
 
     private final ClusterNode cluster;
     private volatile Map<String, Double> byNode = Map.of();
-    private volatile Operands operands = Operands.FLOATS;
+    private volatile OperandKind operands = OperandKind.FLOATS;
 
     NodeSpeeds(ClusterNode cluster) {
         this.cluster = cluster;
     }
 
     /** The speeds by node id. A node that is missing is to be taken for a typical one. */
-    Map<String, Double> of(double iterationFlops, Operands multiplied) {
+    Map<String, Double> of(double iterationFlops, OperandKind multiplied) {
         operands = multiplied;
         if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING && spansHosts()) {
             learn(cautious(measure(_ -> true)));

@@ -43,8 +43,8 @@ public final class JobCalls {
      * The driver asks all agents at once for their speed. The answer is what one core does in a second, or 0 if that
      * cannot be told yet.
      */
-    public static final Endpoint<Operands, Double> MEASURE =
-            new Endpoint<>("job.measure", Operands.class, Double.class);
+    public static final Endpoint<OperandKind, Double> MEASURE =
+            new Endpoint<>("job.measure", OperandKind.class, Double.class);
 
     /** A node that reads {@code system.trace} asks an agent for its part. */
     public static final Endpoint<Void, NodeTrace> TRACE = new Endpoint<>("job.trace", Void.class, NodeTrace.class);

@@ -21,7 +21,7 @@ import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.Balancer.Proposal;
 import dev.weft.training.job.protocol.Capacity;
 import dev.weft.training.job.protocol.JobCalls;
-import dev.weft.training.job.protocol.Operands;
+import dev.weft.training.job.protocol.OperandKind;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
@@ -79,16 +79,16 @@ final class RebalancingTest {
     @BeforeEach
     void answerWhenMeasured() {
         nodes.forEach(node -> node.rpc()
-                .handle(JobCalls.MEASURE, operands -> operands == Operands.FLOATS ? idleFlops : idleFlops / 2));
+                .handle(JobCalls.MEASURE, operands -> operands == OperandKind.FLOATS ? idleFlops : idleFlops / 2));
     }
 
     @Test
     void aNodeIsMeasuredWithTheOperandsOfTheJob() {
         String id = nodes.getLast().self().id();
         speeds.learn(Map.of(id, FLOPS / 1.5));
-        assertThat(speeds.of(0, Operands.INTEGERS)).containsEntry(id, FLOPS / 1.5);
+        assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 1.5);
         speeds.measureAgain(List.of(id));
-        assertThat(speeds.of(0, Operands.INTEGERS)).containsEntry(id, FLOPS / 2);
+        assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 2);
     }
 
     @Test
@@ -265,7 +265,8 @@ final class RebalancingTest {
         assertThat(next.assignment.workers()).hasSize(NODES - 1).doesNotContain(laggard);
         next.iterate(3, 1);
         speeds.learn(next.observations.lastingSpeeds());
-        assertThat(assign(AMPLE_BYTES, speeds.of(0, Operands.FLOATS)).workers()).doesNotContain(laggard);
+        assertThat(assign(AMPLE_BYTES, speeds.of(0, OperandKind.FLOATS)).workers())
+                .doesNotContain(laggard);
     }
 
     @Test
@@ -358,7 +359,7 @@ final class RebalancingTest {
                                 MODEL,
                                 clusterPlanner.workers(),
                                 List.of(),
-                                speeds.of(0, Operands.FLOATS),
+                                speeds.of(0, OperandKind.FLOATS),
                                 Optional.empty())
                         .workers())
                 .hasSize(NODES);
@@ -368,7 +369,7 @@ final class RebalancingTest {
                                 MODEL,
                                 clusterPlanner.workers(),
                                 List.of(),
-                                speeds.of(0, Operands.FLOATS),
+                                speeds.of(0, OperandKind.FLOATS),
                                 Optional.empty())
                         .workers())
                 .hasSize(NODES - 1)
@@ -468,7 +469,7 @@ final class RebalancingTest {
         private NodeAssignment assignment;
 
         Run() {
-            this(new SpeedObservations(assign(AMPLE_BYTES, speeds.of(0, Operands.FLOATS))), SLOW);
+            this(new SpeedObservations(assign(AMPLE_BYTES, speeds.of(0, OperandKind.FLOATS))), SLOW);
         }
 
         Run(AttemptLayout attemptLayout, int slow) {

@@ -6,11 +6,11 @@ import dev.weft.planner.cost.Estimator;
 import dev.weft.tensor.calibration.KernelCalibration;
 
 /** What a job's large products multiply. Nodes that are equally fast in float32 may differ fourfold with integers. */
-public enum Operands {
+public enum OperandKind {
     FLOATS,
     INTEGERS;
 
-    public static Operands of(Program program) {
+    public static OperandKind of(Program program) {
         boolean quantizes = program.step(program.steadyFrom()).operators().stream()
                 .anyMatch(operator -> operator instanceof Operator.Product product
                         && product.summation().quantizes());
