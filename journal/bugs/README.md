@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 536, 518 are fixed and 18 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 536, 519 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -517,7 +517,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
 | PROMISE | [A job that starts, or starts again after a fault, takes in a node that is still starting, and waits for it](new-attempt-takes-in-a-starting-node.md) |  | fixed |
 | PROMISE | [A node went on after it had run out of memory in the midst of a change to its files, or of a job's event](node-went-on-with-a-half-done-change.md) |  | fixed |
-| PROMISE | [One node whose syncs are slow, but take under 30 s, holds up every commit of a job](one-slow-disk-holds-up-every-commit.md) |  | **open** |
+| PROMISE | [One node whose syncs are slow, but take under 30 s, holds up every commit of a job](one-slow-disk-holds-up-every-commit.md) |  | fixed |
 | PROMISE | [A job failed when other queries' spills, or stored files, had filled a disk](others-spills-failed-a-job.md) |  | fixed |
 | PROMISE | [A pause of the leader made a stopped job end without publishing its result](paused-leader-withheld-a-stopped-job.md) |  | fixed |
 | PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |

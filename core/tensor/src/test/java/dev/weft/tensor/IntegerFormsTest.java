@@ -8,6 +8,7 @@ import dev.weft.tensor.wire.MatrixCodec;
 import dev.weft.tensor.wire.MatrixCodec.Effort;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,8 @@ final class IntegerFormsTest {
             Matrix values = floats(rows, cols, anyKind(rows * cols));
             Matrix gate = trial % 3 == 0 ? anyGate(rows, cols) : null;
             MemorySegment message = roomFor(values);
-            long length = MatrixCodec.encode(values, gate, Effort.values()[trial / 3 % 3], message);
+            long length =
+                    MatrixCodec.encode(values, gate, List.of(Effort.values()).get(trial / 3 % 3), message);
             Matrix decoded = floats(rows, cols, () -> 5);
             MatrixCodec.decode(message.asSlice(0, length), decoded);
 
