@@ -288,16 +288,18 @@ final class LayoutSearch {
     }
 
     /**
-     * Tries smaller groups of rows for a small batch. A node fills its idle time with the gradients of complete groups, and a batch of only a
-     * few groups leaves it too little of such work.
+     * Tries other groups of rows. A node fills its idle time with the gradients of complete groups, and a batch of only a few groups leaves
+     * it too little of such work. Integer products, on the other hand, are so quick that passing over the tile for each group counts.
      */
     private Plan withBestGroups(Trial trial, Plan plan) {
-        if (arithmeticProfile.batchRows() > 4 * plan.layout().groupRowsMax()) {
+        int usual = plan.layout().groupRowsMax();
+        boolean few = arithmeticProfile.batchRows() <= 4 * usual;
+        if (!few && plan.layout().grain().batch() == 1) {
             return plan;
         }
-        int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
-        Plan halved = trial.pricer().at(plan.layout().microBatch(), rows);
-        return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
+        int rows = few ? Math.min(usual, arithmeticProfile.batchRows()) / 2 : 2 * usual;
+        Plan other = trial.pricer().at(plan.layout().microBatch(), rows);
+        return LayoutPricer.cost(other) < LayoutPricer.cost(plan) && fits(other) ? other : plan;
     }
 
     /**

@@ -294,6 +294,10 @@ final class ComputeThread {
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
         BlockMessage message = new BlockMessage(readyOperation.frame(), send.transfer(), row, block, length, checksum);
         message.maySpill();
-        links.send(message, task.route(readyOperation.operation().rows()));
+        for (List<Integer> route : task.routes(readyOperation.operation().rows())) {
+            block.retain();
+            links.send(message, route);
+        }
+        block.release();
     }
 }

@@ -90,7 +90,8 @@ final class RunLinks {
                 send.route().forEach(this::outbox);
             } else if (task.work() instanceof Work.Receive(var _, List<Integer> route, var _)) {
                 int position = route.indexOf(spec.self());
-                BroadcastTree.strides(route.size())
+                int copies = BroadcastTree.firstCopies(route.size(), task.turns());
+                BroadcastTree.strides(Math.ceilDiv(route.size(), copies))
                         .forEach(stride -> outbox(route.get((position + stride) % route.size())));
             }
         }

@@ -50,7 +50,7 @@ public final class Estimator {
     /** What a partial sum that adds in any order takes on a link. */
     private static final double BITS_PER_SUM = 8.3;
 
-    /** The same for an activation or an error that has been rounded to integers. Both are coded so at any effort. */
+    /** The same for an activation or an error that has been rounded to integers. Short of the tight code, it takes a byte. */
     private static final double BITS_PER_INTEGER = 6.2;
 
     /** What the tight code takes for an exponent, with its share of each row's header. */
@@ -307,10 +307,9 @@ public final class Estimator {
             return bytesOfSums(send);
         }
         ValueProperties.Form form = ((Work.Send) send.work()).form();
-        if (form.bits() == ValueProperties.Form.INTEGER_BITS) {
-            return send.reads().getFirst().elements()
-                    * (form.sparse() ? BITS_PER_INTEGER / 2 + 1 : BITS_PER_INTEGER)
-                    / Byte.SIZE;
+        if (form.integers()) {
+            double coded = form.sparse() ? BITS_PER_INTEGER / 2 + 1 : BITS_PER_INTEGER;
+            return send.reads().getFirst().elements() * (wire == MatrixCodec.Effort.TIGHT ? coded / Byte.SIZE : 1);
         }
         double bits = wire == MatrixCodec.Effort.TIGHT
                 ? (form.nonNegative() ? 0 : 1) + EXPONENT_BITS + form.bits() - 1
@@ -335,15 +334,17 @@ public final class Estimator {
         double bytes = task.share(layout) * bytes(task, layout.wire());
         double hop = flopsOfHop(bytes, slices);
         Tally sender = tallies.get(task.node());
-        sender.sent += bytes;
+        int copies = BroadcastTree.firstCopies(send.route().size(), task.turns());
+        sender.sent += copies * bytes;
         var kind = new Estimate.SentKind(
                 task.reads().size() > 1, send.form().sparse(), send.form().bits());
         bytesByKind.merge(kind, (long) bytes * send.route().size(), Long::sum);
         Machine machine = machines.get(task.node());
-        sender.network += hop / 2 / machine.flops();
+        sender.network += copies * hop / 2 / machine.flops();
         List<Integer> route = send.route();
-        double passedOn = (route.size() - 1.0) / route.size();
-        Set<Integer> ahead = strides.computeIfAbsent(route.size(), BroadcastTree::strides);
+        double passedOn = (double) (route.size() - copies) / route.size();
+        int branch = Math.ceilDiv(route.size(), copies);
+        Set<Integer> ahead = strides.computeIfAbsent(branch, BroadcastTree::strides);
         for (int index = 0; index < route.size(); index++) {
             Tally taker = tallies.get(route.get(index));
             taker.received += bytes;
@@ -355,6 +356,8 @@ public final class Estimator {
                 taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
             }
         }
-        return BroadcastTree.depth(route.size()) * (hop / slices / machine.flops() + costs.latencySeconds());
+        double message = hop / slices / machine.flops();
+        double behindOtherCopies = (Math.ceilDiv(copies, machine.cores()) - 1) * message / 2;
+        return behindOtherCopies + BroadcastTree.depth(branch) * (message + costs.latencySeconds());
     }
 }

@@ -25,6 +25,10 @@ public final class ValueProperties {
 
         static final Form ANY = new Form(false, false, Summation.FLOAT32_BITS);
 
+        public boolean integers() {
+            return bits == INTEGER_BITS;
+        }
+
         public boolean narrow() {
             return bits < Summation.FLOAT32_BITS;
         }

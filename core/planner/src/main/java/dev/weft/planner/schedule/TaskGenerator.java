@@ -47,6 +47,9 @@ final class TaskGenerator {
      */
     private static final int PIECE_HEIGHT_MAX = 256;
 
+    /** A piece of integers with this many rows is over as soon. */
+    private static final int INTEGER_PIECE_HEIGHT_MAX = 512;
+
     private static final int PIECE_WIDTH_MAX = 1024;
 
     /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
@@ -287,10 +290,13 @@ final class TaskGenerator {
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth(), alignment.cols());
             case Operator.Product product
             when product.shape().batched() -> cols = piecesOfOneMessage(result, next, alignment);
-            case Operator.Product _ -> {
+            case Operator.Product product -> {
                 cols = Rects.pieces(result.cols(), Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX), alignment.cols());
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
-                int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
+                int height = Math.clamp(
+                        result.rows().length() / (2 * layout.replicas() - 1),
+                        1,
+                        product.summation().quantizes() ? INTEGER_PIECE_HEIGHT_MAX : PIECE_HEIGHT_MAX);
                 rows = Rects.pieces(result.rows(), height, alignment.rows());
             }
         }

@@ -33,7 +33,7 @@ final class TaskList {
     /** The most elements in a message that is not cut by micro-batch. */
     private static final int MESSAGE_ELEMENTS_MAX = 1 << 20;
 
-    /** The most columns in a message that carries a finished part of a micro-batch. */
+    /** The most columns in a message that carries a finished part of a micro-batch. Integers are small enough for twice as many. */
     private static final int DELIVERY_WIDTH_MAX = 4096;
 
     private record Packing(int node, int value, Rect rect, Work.Pack pack, Granularity granularity) {
@@ -140,10 +140,11 @@ final class TaskList {
 
     private void deliver(View box, Part piece, List<Part> takers, ValueProperties.Form form) {
         Cancellation.pass();
+        int widthMax = (form.integers() ? 2 : 1) * DELIVERY_WIDTH_MAX;
         List<Span> colCuts = new ArrayList<>();
         for (Span cols :
                 Rects.cut(piece.rect().cols(), takers, taker -> taker.rect().cols())) {
-            colCuts.addAll(box.sliced() ? Rects.pieces(cols, DELIVERY_WIDTH_MAX, Quantization.SEGMENT) : List.of(cols));
+            colCuts.addAll(box.sliced() ? Rects.pieces(cols, widthMax, Quantization.SEGMENT) : List.of(cols));
         }
         for (Span rows :
                 Rects.cut(piece.rect().rows(), takers, taker -> taker.rect().rows())) {

@@ -1,5 +1,6 @@
 package dev.weft.planner.task;
 
+import dev.weft.planner.layout.Turns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,15 @@ public final class BroadcastTree {
 
     private BroadcastTree() {}
 
-    public static List<Integer> turned(List<Integer> route, int turn) {
+    /**
+     * How many copies the sender makes itself. One that sends for every micro-batch makes one, or it would be a hot node. Senders that take
+     * turns share the load of more, which save a hop.
+     */
+    public static int firstCopies(int length, Turns turns) {
+        return Math.clamp(Math.round(1 / turns.share()), 1, Math.min(length, COPIES_MAX));
+    }
+
+    static List<Integer> turned(List<Integer> route, int turn) {
         List<Integer> turned = new ArrayList<>(route);
         Collections.rotate(turned, turn);
         return turned;
@@ -26,7 +35,10 @@ public final class BroadcastTree {
 
     /** The routes of the copies that a node sends, given the nodes that remain after itself. */
     public static List<List<Integer>> branches(List<Integer> remaining) {
-        int count = branchCount(remaining.size());
+        return split(remaining, branchCount(remaining.size()));
+    }
+
+    static List<List<Integer>> split(List<Integer> remaining, int count) {
         List<List<Integer>> branches = new ArrayList<>(count);
         for (int branch = 0; branch < count; branch++) {
             branches.add(remaining.subList(

@@ -89,10 +89,13 @@ public record Task(
         return turns.countBefore((rows.to() - 1) / size + 1) - turns.countBefore(rows.from() / size);
     }
 
-    /** The order in which one slice of a send visits the nodes of its route. */
-    public List<Integer> route(Span slice) {
+    /** The routes of the copies in which one slice of a send goes out. */
+    public List<List<Integer>> routes(Span slice) {
         Work.Send send = (Work.Send) work;
-        return BroadcastTree.turned(send.route(), send.transfer() + turns.countBefore(slice.from() / slice.length()));
+        int turn = send.transfer() + turns.countBefore(slice.from() / slice.length());
+        return BroadcastTree.split(
+                BroadcastTree.turned(send.route(), turn),
+                BroadcastTree.firstCopies(send.route().size(), turns));
     }
 
     /** The share of its rows that are in its turns. */

@@ -1,5 +1,6 @@
 package dev.weft.bench.simulation;
 
+import dev.weft.executor.Activity;
 import dev.weft.executor.flow.Dataflow;
 import dev.weft.planner.cost.Estimator;
 import dev.weft.planner.task.Task;
@@ -22,6 +23,9 @@ final class PricedFlow {
     /** The floating-point operations that a core could have done instead. */
     final float[] prices;
 
+    final float[] flops;
+    final byte[] activities;
+
     private final float[] shares;
     private final Map<Long, Integer> receivers = new HashMap<>();
 
@@ -39,11 +43,15 @@ final class PricedFlow {
         prices = new float[tasks.length];
         precedences = new byte[tasks.length];
         shares = new float[tasks.length];
+        flops = new float[tasks.length];
+        activities = new byte[tasks.length];
         for (int index = 0; index < tasks.length; index++) {
             double shareOfRows = operations.get(index).shareOfRows();
             double shareOfCols = operations.get(index).shareOfCols();
             shares[index] = (float) (shareOfRows * shareOfCols);
             prices[index] = (float) Estimator.priceOfSlice(tasks[index], shareOfRows, shareOfCols);
+            flops[index] = (float) operations.get(index).flops();
+            activities[index] = (byte) Activity.of(tasks[index].work()).ordinal();
             precedences[index] = (byte) operations.get(index).precedence();
             entersBatch.set(index, operations.get(index).entersBatch());
             if (tasks[index].work() instanceof Work.Receive receive) {

@@ -110,7 +110,7 @@ final class SimulatedNode {
     private final Map<List<Object>, Tile> tiles = new HashMap<>();
     private final NavigableMap<Long, Integer> unfinished = new TreeMap<>();
     private final Map<Long, Double> batchEnteredAt = new HashMap<>();
-    private final Map<Activity, Double> seconds = new EnumMap<>(Activity.class);
+    private final double[] seconds = new double[Activity.values().length];
     private double busySeconds;
     private double flops;
     private double bytesSent;
@@ -178,7 +178,10 @@ final class SimulatedNode {
     }
 
     RunProfile profile() {
-        Map<Activity, Double> spent = new EnumMap<>(seconds);
+        Map<Activity, Double> spent = new EnumMap<>(Activity.class);
+        for (Activity activity : Activity.values()) {
+            spent.put(activity, seconds[activity.ordinal()]);
+        }
         spent.put(Activity.WAITING, cores.size() * time.now() - busySeconds);
         return new RunProfile(
                 time.now(),
@@ -231,7 +234,7 @@ final class SimulatedNode {
                 / world.machine.flops()
                 * slowdown.apply(time.now()).arithmetic();
 
-        seconds.merge(Activity.of(operation.task().work()), length, Double::sum);
+        seconds[operation.frame.flow.activities[operation.index]] += length;
         core.running = operation;
         core.startedAt = time.now();
         core.doneAt = Math.max(time.now(), core.linksDoneAt) + length;
@@ -252,16 +255,14 @@ final class SimulatedNode {
             case Work.Send send -> {
                 Span rows = frame.flow.rows[operation.index];
                 double bytes = share * Estimator.bytes(operation.task(), frame.layout.wire());
-                send(
-                        new Message(frame.number, send.transfer(), rows.from(), bytes),
-                        operation.task().route(rows));
+                var message = new Message(frame.number, send.transfer(), rows.from(), bytes);
+                operation.task().routes(rows).forEach(route -> send(message, route));
             }
             case Work.Export _ -> {
                 frame.exports.get(operation.index).made = true;
                 frame.exports.get(operation.index).waiting.forEach(this::satisfy);
             }
-            case Work.Multiply _, Work.MultiplyUnpacked _ ->
-                flops += share * operation.task().flops();
+            case Work.Multiply _, Work.MultiplyUnpacked _ -> flops += frame.flow.flops[operation.index];
             default -> {}
         }
         for (int follower : frame.flow.followers[operation.index]) {
