@@ -3,11 +3,11 @@ package dev.weft.tensor.product;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Quantization;
 import dev.weft.tensor.product.IntegerBlocking.Segment;
-import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 
 /** Adds segments in order, in float32. The running sums are kept in a copy, whose rows cannot fall on the same cache sets as the result's may. */
 record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlocking.Adder {
+    private static final ScalingKernel KERNEL = ScalingKernel.of(false);
     private static final Scratch RUNNING = new Scratch();
 
     @Override
@@ -24,18 +24,7 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         }
         Matrix from = segment.first() && !ragged ? tile : running;
         Matrix to = segment.last() && !ragged ? tile : running;
-        boolean fresh = segment.first() && !accumulate;
-        Scaling.loopAdd(
-                segment.sums(),
-                tile.rows(),
-                width * Float.BYTES,
-                segment.left().scale(segment.row()),
-                segment.right().scale(segment.col()),
-                left == Quantization.SIGNED ? segment.right().shift(segment.col()) : Scaling.ZEROS,
-                fresh ? Scaling.ZEROS : from.data().address(),
-                fresh ? 0 : Raw.strideBytes(from),
-                to.data().address(),
-                Raw.strideBytes(to));
+        KERNEL.add(segment, left, segment.first() && !accumulate ? ScalingKernel.ZEROS : from, to, 0);
         if (ragged && segment.last()) {
             running.copyTo(tile);
         }

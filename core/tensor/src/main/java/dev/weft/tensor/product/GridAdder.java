@@ -5,11 +5,11 @@ import static dev.weft.tensor.product.IntegerBlocking.ROWS;
 
 import dev.weft.tensor.Grid;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.IntegerBlocking.Segment;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -26,6 +26,7 @@ final class GridAdder implements IntegerBlocking.Adder {
     private static final float EXACT_STEPS = 0x1p23f;
 
     private static final long ROW_BYTES = (long) COLS * Float.BYTES;
+    private static final ScalingKernel KERNEL = ScalingKernel.of(true);
     private static final Scratch FLOATS = new Scratch();
     private static final Scratch DOUBLES = new Scratch();
 
@@ -33,7 +34,8 @@ final class GridAdder implements IntegerBlocking.Adder {
     private final boolean partial;
     private final boolean accumulate;
 
-    private final long floats = FLOATS.take(ROWS * (ROW_BYTES + Float.BYTES)).address();
+    private final MemorySegment memory = FLOATS.take(ROWS * (ROW_BYTES + Float.BYTES));
+    private final long floats = memory.address();
     private final long rounders = floats + ROWS * ROW_BYTES;
     private final long doubles = DOUBLES.take(2 * ROWS * ROW_BYTES).address();
 
@@ -59,18 +61,8 @@ final class GridAdder implements IntegerBlocking.Adder {
             Arrays.fill(hasDoubles, false);
         }
         chooseSteps(segment, tile.rows(), cols);
-        Scaling.loopAddRounded(
-                segment.sums(),
-                tile.rows(),
-                IntegerBlock.padded(cols) * Float.BYTES,
-                segment.left().scale(segment.row()),
-                segment.right().scale(segment.col()),
-                summation.left() == Quantization.SIGNED ? segment.right().shift(segment.col()) : Scaling.ZEROS,
-                segment.first() ? Scaling.ZEROS : floats,
-                segment.first() ? 0 : ROW_BYTES,
-                floats,
-                ROW_BYTES,
-                rounders);
+        Matrix running = new Matrix(memory, tile.rows(), cols, COLS);
+        KERNEL.add(segment, summation.left(), segment.first() ? ScalingKernel.ZEROS : running, running, rounders);
         for (int row = 0; segment.last() && row < tile.rows(); row++) {
             finish(row, cols, tile.data().address() + tile.byteOffset(row, 0));
         }

@@ -11,8 +11,7 @@ import dev.weft.tensor.raw.Scratch;
 
 /** Cuts a product of quantized operands into tiles whose sums stay in the second-level cache while all the segments are added to them. */
 final class IntegerBlocking {
-    static final int X = Integer.getInteger("x", 0);
-    static final int ROWS = (X & 4) != 0 ? 64 : (X & 8) != 0 ? 256 : 128;
+    static final int ROWS = 128;
 
     private static final Scratch SUMS = new Scratch();
 
@@ -34,11 +33,6 @@ final class IntegerBlocking {
     /** @param floatsPerSum how many of the result's columns one sum takes */
     static void multiply(
             Packed left, Span rows, Packed right, Span cols, Matrix result, int floatsPerSum, Adder adder) {
-        if ((X & 16) != 0 && rows.length() > 256) {
-            for (int r = 0; r < rows.length(); r += ROWS) { Span s = new Span(r, Math.min(rows.length(), r + ROWS));
-                multiply(left, s.shift(rows.from()), right, cols, result.window(new Rect(s, Span.of(result.cols()))), floatsPerSum, adder); }
-            return;
-        }
         Raw.address(result);
         long sums = SUMS.take((long) ROWS * COLS * Integer.BYTES).address();
         for (int col = cols.from(), end; col < cols.to(); col = end) {
@@ -57,9 +51,7 @@ final class IntegerBlocking {
                             a.depth(),
                             IntegerBlock.padded(end - col),
                             sums);
-                    long next = b.largestNorm() + 60;
-                    Scaling.ahead = (X & 2) != 0 && row == rows.from() && next + 512L * ROWS < right.data().address() + right.data().byteSize() ? next : sums;
-                    if ((X & 1) == 0) adder.add(
+                    adder.add(
                             new Segment(sums, a, row, b, col % COLS, term == 0, term + SEGMENT >= left.inner()), tile);
                 }
             }

@@ -8,6 +8,7 @@ import static dev.weft.tensor.product.IntegerBlock.padded;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
+import java.util.Arrays;
 
 /** Quantizes a matrix into the {@link IntegerBlock}s of a packed operand. What must be transposed is transposed as words, which are fewer. */
 final class IntegerPacking {
@@ -35,11 +36,21 @@ final class IntegerPacking {
             leftFromColumns();
             return;
         }
+        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), SEGMENT)];
+        Arrays.setAll(blocks, segment -> IntegerBlock.left(packed, segment * SEGMENT));
         for (int row = 0; row < packed.outer(); row++) {
-            for (int term = 0; term < packed.inner(); term += SEGMENT) {
-                IntegerBlock block = IntegerBlock.left(packed, term);
-                quantizer.row(paddedRow(row, term), block.integers(row), block, row);
+            scaleRow(row, blocks, row);
+            for (int segment = 0; segment < blocks.length; segment++) {
+                quantizer.roundRow(
+                        paddedRow(row, segment * SEGMENT), blocks[segment].integers(row), blocks[segment], row);
             }
+        }
+    }
+
+    /** All of a row's scales are found first, so that reading it from memory does not wait for each. */
+    private void scaleRow(int row, IntegerBlock[] blocks, int line) {
+        for (int segment = 0; segment < blocks.length; segment++) {
+            quantizer.scaleRow(paddedRow(row, segment * SEGMENT), blocks[segment], line);
         }
     }
 
@@ -80,17 +91,19 @@ final class IntegerPacking {
     }
 
     private void rightFromRows(int first, int lines) {
-        long lineBytes = padded(packed.inner()) + Matrix.ALIGNMENT;
+        long lineBytes = (long) padded(packed.inner()) + Matrix.ALIGNMENT;
         long words = WORDS.take(BAND * lineBytes).address();
+        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), SEGMENT)];
+        Arrays.setAll(blocks, segment -> IntegerBlock.right(packed, segment * SEGMENT, first));
         for (int line = 0; line < lines; line++) {
+            scaleRow(first + line, blocks, first % COLS + line);
             for (int term = 0; term < packed.inner(); term += SEGMENT) {
-                IntegerBlock block = IntegerBlock.right(packed, term, first);
-                quantizer.row(
-                        paddedRow(first + line, term), words + line * lineBytes + term, block, first % COLS + line);
+                long to = words + line * lineBytes + term;
+                quantizer.roundRow(paddedRow(first + line, term), to, blocks[term / SEGMENT], first % COLS + line);
             }
         }
         for (int term = 0; term < packed.inner(); term += SEGMENT) {
-            IntegerBlock block = IntegerBlock.right(packed, term, first);
+            IntegerBlock block = blocks[term / SEGMENT];
             long to = block.integers(first % COLS / RUN * RUN) + (long) (first % RUN) * Integer.BYTES;
             Transposes.copy(words + term, lineBytes, BAND, block.depth() / 4, to, PANEL_ROW_BYTES, 0);
         }

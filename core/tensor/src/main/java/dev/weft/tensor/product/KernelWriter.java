@@ -279,7 +279,8 @@ final class KernelWriter {
         ClassDesc conversion = describe(VectorOperators.Conversion.class);
         code.aload(first).aload(second).invokevirtual(INT_VECTOR, "sub", MethodTypeDesc.of(INT_VECTOR, VECTOR));
         code.getstatic(describe(VectorOperators.class), "I2F", conversion).iconst_0();
-        code.invokevirtual(INT_VECTOR, "convert", MethodTypeDesc.of(VECTOR, conversion, CD_int)).checkcast(FLOAT_VECTOR);
+        code.invokevirtual(INT_VECTOR, "convert", MethodTypeDesc.of(VECTOR, conversion, CD_int))
+                .checkcast(FLOAT_VECTOR);
     }
 
     /** Calls a method such as {@code add} on the floats on the stack, with those of a variable. */

@@ -30,11 +30,14 @@ public final class PartialSums {
         Raw.requireShape(into, from.rows(), from.cols() / 2 * 2);
         long source = Raw.address(from);
         long target = Raw.address(into);
-        for (int row = 0; row < from.rows(); row++) {
-            loopAdd(source + from.byteOffset(row, 0), target + into.byteOffset(row, 0), from.cols() / 2);
+        try {
+            for (int row = 0; row < from.rows(); row++) {
+                loopAdd(source + from.byteOffset(row, 0), target + into.byteOffset(row, 0), from.cols() / 2);
+            }
+        } finally {
+            Reference.reachabilityFence(from);
+            Reference.reachabilityFence(into);
         }
-        Reference.reachabilityFence(from);
-        Reference.reachabilityFence(into);
     }
 
     /** Rounds the sums of all segments to float32. */
@@ -42,11 +45,14 @@ public final class PartialSums {
         Raw.requireShape(sums, out.rows(), 2 * out.cols());
         long source = Raw.address(sums);
         long target = Raw.address(out);
-        for (int row = 0; row < out.rows(); row++) {
-            loopNarrow(source + sums.byteOffset(row, 0), target + out.byteOffset(row, 0), out.cols());
+        try {
+            for (int row = 0; row < out.rows(); row++) {
+                loopNarrow(source + sums.byteOffset(row, 0), target + out.byteOffset(row, 0), out.cols());
+            }
+        } finally {
+            Reference.reachabilityFence(sums);
+            Reference.reachabilityFence(out);
         }
-        Reference.reachabilityFence(sums);
-        Reference.reachabilityFence(out);
     }
 
     static void loopAdd(long from, long to, int count) {

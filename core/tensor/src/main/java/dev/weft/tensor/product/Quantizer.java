@@ -57,12 +57,15 @@ final class Quantizer {
         this.raised = quantization == Quantization.SIGNED ? IntegerBlock.SHIFT * EACH_BYTE : flipped;
     }
 
-    /** Rounds a line whose terms lie side by side. Its words go to {@code words}, and its notes into the block. */
-    void row(long from, long words, IntegerBlock block, int line) {
-        int bytes = block.depth() * Float.BYTES;
-        float scale = quantization.scale(Float.intBitsToFloat(loopLargestOfRow(from, bytes)));
-        Raw.setFloat(block.scale(line), scale);
-        long totals = loopRoundRow(from, block.depth(), 1 / scale, words);
+    /** Chooses the scale of a line whose terms lie side by side. */
+    void scaleRow(long from, IntegerBlock block, int line) {
+        int largest = loopLargestOfRow(from, block.depth() * Float.BYTES);
+        Raw.setFloat(block.scale(line), quantization.scale(Float.intBitsToFloat(largest)));
+    }
+
+    /** Rounds such a line. Its words go to {@code words}, and its notes into the block. */
+    void roundRow(long from, long words, IntegerBlock block, int line) {
+        long totals = loopRoundRow(from, block.depth(), 1 / Raw.getFloat(block.scale(line)), words);
         note(block, line, (int) (totals >> Integer.SIZE), (int) totals);
     }
 

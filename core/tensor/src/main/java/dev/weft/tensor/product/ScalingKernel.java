@@ -3,26 +3,62 @@ package dev.weft.tensor.product;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
+import dev.weft.tensor.product.IntegerBlocking.Segment;
+import dev.weft.tensor.raw.Raw;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.TypeKind;
-import java.lang.foreign.Arena;
 
 /** Scales the integer sums of a segment, in a strip of {@link #STRIP_BYTES} of each row, and adds them to floats. The columns' scales stay in registers. */
 interface ScalingKernel {
     int STRIP_BYTES = 4 * VECTOR_BYTES;
 
-    /** A row of zeros, both as floats and as ints. */
-    long ZEROS = Arena.global().allocate((long) IntegerBlock.COLS * Float.BYTES, Matrix.ALIGNMENT).address();
+    /** A tile of zeros, both as floats and as ints, whose rows all share one memory. */
+    Matrix ZEROS = new Matrix(Matrix.zeros(1, IntegerBlock.COLS).data(), IntegerBlocking.ROWS, IntegerBlock.COLS, 0);
 
     /**
      * All arguments are addresses or distances in bytes.
      *
      * @param rounders for each row, a float that rounds a sum to the row's step when it is added and taken away again
      */
-    int run(long sums, long sumsStride, long rowScales, long rowScalesEnd, long scales, long shifts, long from, long fromStride, long to, long toStride, long rounders, long ahead);
+    void run(
+            long sums,
+            long sumsStride,
+            long rowScales,
+            long rowScalesEnd,
+            long scales,
+            long shifts,
+            long from,
+            long fromStride,
+            long to,
+            long toStride,
+            long rounders);
+
+    /** Adds a segment to the floats of a tile. Both matrices must have room for rows of whole panels. */
+    default void add(Segment segment, Quantization left, Matrix from, Matrix to, long rounders) {
+        long rowBytes = (long) IntegerBlock.padded(to.cols()) * Float.BYTES;
+        long rowScales = segment.left().scale(segment.row());
+        long shifts = left == Quantization.SIGNED
+                ? segment.right().shift(segment.col())
+                : ZEROS.data().address();
+        for (long at = 0; at < rowBytes; at += STRIP_BYTES) {
+            run(
+                    segment.sums() + at,
+                    rowBytes,
+                    rowScales,
+                    rowScales + (long) to.rows() * Float.BYTES,
+                    segment.right().scale(segment.col()) + at,
+                    shifts + at,
+                    from.data().address() + at,
+                    Raw.strideBytes(from),
+                    to.data().address() + at,
+                    Raw.strideBytes(to),
+                    rounders);
+        }
+    }
 
     static ScalingKernel of(boolean rounds) {
-        return KernelWriter.implement(ScalingKernel.class, rounds ? "RoundingKernel" : "ScalingKernel", writer -> write(writer, rounds));
+        return KernelWriter.implement(
+                ScalingKernel.class, rounds ? "RoundingKernel" : "ScalingKernel", writer -> write(writer, rounds));
     }
 
     private static void write(KernelWriter writer, boolean rounds) {
@@ -35,15 +71,7 @@ interface ScalingKernel {
         int from = writer.address(code.parameterSlot(6));
         int to = writer.address(code.parameterSlot(8));
         int rounders = writer.address(code.parameterSlot(10));
-        int ahead = writer.address(code.parameterSlot(11));
-        int rubbish = code.allocateLocal(TypeKind.INT);
-        code.iconst_0().istore(rubbish);
         writer.repeatUntil(rowScales, code.parameterSlot(3), () -> {
-            for (int at = 0; at < STRIP_BYTES / 2; at += Matrix.ALIGNMENT) {
-                writer.pushInt(writer.alignedAddress(ahead), at);
-                code.iload(rubbish).ixor().istore(rubbish);
-            }
-            writer.advance(ahead, STRIP_BYTES / 2);
             writer.pushBroadcast(writer.alignedAddress(rowScales), 0);
             int rowScale = writer.keep();
             int rounder = 0;
@@ -70,6 +98,6 @@ interface ScalingKernel {
             writer.advance(rowScales, Float.BYTES);
             writer.advance(rounders, Float.BYTES);
         });
-        code.iload(rubbish).ireturn();
+        code.return_();
     }
 }
