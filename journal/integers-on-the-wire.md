@@ -1,0 +1,52 @@
+# Integers on the wire, and a grid that needs no state
+
+## The problem
+
+A byte between the real machines costs about 12 ns of processor time, so each bit of an element costs 1.5 ns. That is more than coding it does. On `full` an element of a layer crosses the network 24 times:
+as 4 partial sums, 8 activations, 7 gated partial sums and 5 errors. In mixed precision that is about 180 bits.
+
+## The grid
+
+Sums can be added in any order only if every addition is exact. These were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| One step for a product, from the iteration before | Partial sums stay float32. But the step is state, which every commit, clone, import and widening must carry. The first iteration must guess it, and so must any after a layer that was all zeros |
+| A step for each row, from its whole norm | A further exchange among the nodes, for each layer and micro-batch |
+| Binned summation, as Demmel and Nguyen have it | Needs no step. But a layer whose rows lie at a border between bins sends two planes |
+| **A step for each segment, from the norms of its own operands** | The node has both anyway. Steps are powers of two, so the grids nest, and norms differ so little that most are equal. Partial sums must be doubles to be exact in every case |
+
+## The code
+
+Each block of 256 columns is tested for a common power of two. Its integers go in Rice's code: the low bits as they are, and the rest by the unary levels that already coded exponents. Both ends of a gated partial sum have the gate, so it needs no bitmap.
+Rows share their levels in groups of 8,192 values, since a message may be only one segment wide.
+
+These are for 64 rows by 1,024 of normal values, as the best of a second's runs on one busy Zen 5 core. Times are in ns an element.
+
+| | Bits | Encode | Decode | The same with AVX2 |
+|---|--:|--:|--:|---|
+| Activations in bfloat16, as before | 5.98 | 0.52 | 0.39 | 0.87, 0.77 |
+| Activations of 0 to 127 | 4.14 | 0.62 | 0.46 | 0.95, 0.86 |
+| Partial sums with a deviation of 55 steps, whose entropy is 7.83 | 8.05 | 0.80 | 0.60, with the addition | 1.48, 1.80 |
+| The same, gated | 4.07 | 0.73 | 0.68 | 1.89, 2.06 |
+
+We had guessed 0.45 ns. The blocks are short, so each of their four passes pays its own start, and sums are read as doubles. On one machine the code then cost more than the bytes, so there integers go as plain bytes.
+
+On `quarter` an iteration sends 6.8 GB where it sent 10.0. That is 68%, against a target of 60%.
+
+## How coarse
+
+We imitated the arithmetic in PyTorch, with its real grid: twelve layers of 1,024, Adam, 400 steps of 256 rows, and the next character of text. The bits are estimates for a forward sum at the first step.
+
+| | Error of a sum | Bits | Held-out loss, three seeds | Mean |
+|---|--:|--:|---|--:|
+| Exact | | | 2.752, 2.722, 2.694 | 2.723 |
+| Exact, with a tenth fewer steps | | | 2.792, 2.775, 2.731 | 2.766 |
+| 8 bits, no grid | | | 2.742, 2.709, 2.697 | 2.716 |
+| **A step of up to 0.1 of a typical segment** | 2% | 7.2 | 2.748, 2.725, 2.688 | 2.720 |
+| 0.2 | 4% | 6.2 | 2.738, 2.734, 2.698 | 2.723 |
+| 0.2, and a bit less for activations and errors | 4% | 6.2 | 2.736, 2.726, 2.694 | 2.719 |
+| 0.4 | 8% | 5.2 | 2.756, 2.809, 2.720 | 2.762 |
+
+The sixth row would send about 12% fewer bytes, and so meet the target. We kept 0.1 all the same. These runs are short and far from their best loss, the next doubling costs a tenth of the steps, and the bytes would save
+only 2 to 3% of the time. No GPU was free to try it at a real width. The nested grids cost little as the network trained: after 400 steps a sum took 0.4 bits more, and its error was a quarter less.
