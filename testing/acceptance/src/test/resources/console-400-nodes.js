@@ -11,6 +11,7 @@ return (async () => {
   const id = index => `id${index % 400}`;
   const nodes = range(400).map(index => ({
     node_id: id(index), address: `worker-${index}:8080`, alive: ![77, 78, 301].includes(index), state: 'active',
+    health: [77, 78, 301].includes(index) ? 'down' : 'well',
     gateway: index < 3, leader: index === 1, computes: true, cores: 1, stored_bytes: 1.2e9, free_bytes: 4e10, missing_copies: 0,
   }));
   const tiles = range(400).map(index => ({

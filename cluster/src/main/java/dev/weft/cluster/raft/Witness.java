@@ -60,8 +60,7 @@ public final class Witness implements AutoCloseable {
     /** The checksum keeps a flipped bit, or a file from the node's time in another cluster, from stopping this one. */
     private record Stored(int format, String mark, long revision, Optional<EntryId> entry, int checksum) {
         static Stored of(String clusterId, String mark, long revision, Optional<EntryId> entry) {
-            int ofEntry = entry.map(id -> Objects.hash(id.term(), id.index(), id.nonce()))
-                    .orElse(0);
+            int ofEntry = entry.map(id -> Json.write(id).hashCode()).orElse(0);
             return new Stored(FORMAT, mark, revision, entry, Objects.hash(clusterId, mark, revision) + ofEntry);
         }
     }

@@ -61,7 +61,7 @@ export class ModelView {
       this.#client.rows(`
         SELECT version, family, layer, row_offset, col_offset, "rows", cols, bytes, nodes FROM system.placement
         WHERE model = ${literal(this.name)} AND version = ${versions[0].version}
-          AND NOT regexp_like(family, '^biases$|_moment[12]$|\\$')`),
+          AND NOT regexp_like(family, '^biases$|_moment[12]$|_live$|\\$')`),
       this.#client.rows(`
         SELECT sender, sender_place, receiver, bytes_per_second FROM system.traffic WHERE model = ${literal(this.name)}`),
       readTimes(this.#client, this.name),
