@@ -11,6 +11,7 @@ import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.TileRebalancer;
+import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -279,12 +280,18 @@ final class LayoutSearch {
     private Plan withBestMicroBatch(Trial trial) {
         Plan best = trial.plan();
         for (int rows : layoutCandidates.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
-            if (rows != trial.plan().layout().microBatch()) {
+            if (rows != trial.plan().layout().microBatch()
+                    && rows <= microBatchMax(trial.plan().layout())) {
                 Plan plan = trial.pricer().at(rows);
                 best = LayoutPricer.cost(plan) < LayoutPricer.cost(best) && fits(plan) ? plan : best;
             }
         }
         return withBestGroups(trial, best);
+    }
+
+    /** The sums of an integer product fall out of the cache beyond 128 rows, which only dear messages make up for. */
+    private static int microBatchMax(Layout layout) {
+        return layout.grain().batch() > 1 && layout.wire() != MatrixCodec.Effort.TIGHT ? 128 : Integer.MAX_VALUE;
     }
 
     /**
