@@ -184,10 +184,7 @@ record LayoutCandidates(
         Grain grain = workload.grain().inBlocksOf(geometry.block());
         List<Layout.Home> homes = IntStream.range(0, loads.size())
                 .mapToObj(index -> new Layout.Home(
-                        loads.get(index).slot(),
-                        grain.tile() > geometry.block()
-                                ? Tiler.tileCoarsely(loads.get(index).shape(), stages.get(index), grain.tile())
-                                : Tiler.tile(loads.get(index).shape(), stages.get(index), grain.tile())))
+                        loads.get(index).slot(), Tiler.tile(loads.get(index).shape(), stages.get(index), grain.tile())))
                 .toList();
         int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
         return new Layout(

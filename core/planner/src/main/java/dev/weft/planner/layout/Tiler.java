@@ -4,13 +4,8 @@ import dev.weft.language.Shape;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Cuts a matrix into one rectangle of whole blocks for each node, with areas in proportion to the nodes' shares: first
@@ -23,74 +18,16 @@ public final class Tiler {
      */
     static final double ROW_CUT_PRICE = 1.5;
 
-    /** About what a node's traffic takes, as a share of its arithmetic. */
-    private static final double TRAFFIC_SHARE = 0.7;
-
-    /** What each border of another strip that falls within a tile adds to the price of its traffic, by cutting its messages. */
-    private static final double RAGGED_PRICE = 0.1;
-
     public record Share(int node, double weight) {}
 
     private Tiler() {}
 
     /** Cuts a matrix into tiles. A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
-        return cut(shape, strips(shares, stripCount(shape, shares.size(), block)), block);
-    }
-
-    /**
-     * Cuts a matrix whose tiles are only a few blocks wide. Among the grids of about the usual shape, it takes the one that leaves the least
-     * over. Borders that line up from strip to strip count as better.
-     */
-    public static List<Tile> tileCoarsely(Shape shape, List<Share> shares, int block) {
-        int usual = stripCount(shape, shares.size(), block);
-        int leeway = Math.ceilDiv(usual, 5);
-        return IntStream.rangeClosed(Math.max(1, usual - leeway), Math.min(shares.size(), usual + leeway))
-                .mapToObj(count -> strips(shares, count))
-                .flatMap(strips -> Stream.of(strips, linedUp(strips)))
-                .map(strips -> cut(shape, strips, block))
-                .min(Comparator.comparingInt((List<Tile> tiles) -> -tiles.size())
-                        .thenComparingDouble(tiles -> price(shape, shares, tiles)))
-                .orElseThrow();
-    }
-
-    /** The time of a grid's busiest node, as a multiple of the arithmetic that it would have in a perfect one. */
-    private static double price(Shape shape, List<Share> shares, List<Tile> tiles) {
-        Map<Integer, Long> areas = new HashMap<>();
-        double edges = 0;
-        for (Tile tile : tiles) {
-            areas.put(tile.node(), tile.rect().elements());
-            edges += tile.rect().rows().length()
-                    + ROW_CUT_PRICE * tile.rect().cols().length();
-        }
-        double elements = shape.whole().elements();
-        double fullest = shares.stream()
-                .mapToDouble(share -> areas.getOrDefault(share.node(), 0L) / share.weight())
-                .max()
-                .orElseThrow();
-        long strips = tiles.stream().map(tile -> tile.rect().cols()).distinct().count();
-        long borders =
-                tiles.stream().map(tile -> tile.rect().rows().from()).distinct().count();
-        double raggedness = (double) borders * strips / tiles.size() - 1;
-        double traffic =
-                edges / (2 * Math.sqrt(ROW_CUT_PRICE * elements * shares.size())) * (1 + RAGGED_PRICE * raggedness);
-        return fullest * weight(shares) / elements + TRAFFIC_SHARE * traffic;
-    }
-
-    /** Evens out the shares within each strip, so that strips with equally many are cut at the same rows. */
-    private static List<List<Share>> linedUp(List<List<Share>> strips) {
-        return strips.stream()
-                .map(strip -> {
-                    double mean = weight(strip) / strip.size();
-                    return strip.stream()
-                            .map(share -> new Share(share.node(), mean))
-                            .toList();
-                })
-                .toList();
-    }
-
-    private static List<Tile> cut(Shape shape, List<List<Share>> strips, int block) {
-        return cut(shape.whole(), strips, (length, weights) -> divide(length, weights, block));
+        return cut(
+                shape.whole(),
+                strips(shares, stripCount(shape, shares.size(), block)),
+                (length, weights) -> divide(length, weights, block));
     }
 
     /** @param divide cuts a length into one span for each weight */
