@@ -52,9 +52,6 @@ public final class Balancer {
 
     private static final double DISTRUST_KEPT = 0.9;
 
-    /** By about this share the time of a node's links changes within a few iterations. */
-    private static final double LINK_DRIFT = 0.25;
-
     /** A better layout, and what it costs to change to it between two iterations. */
     public record Proposal(NodeAssignment assignment, double costSeconds, String reason) {}
 
@@ -102,7 +99,6 @@ public final class Balancer {
         double iterations = Math.min(secondsLeft, Math.max(HORIZON_SECONDS, 3 * slowest)) / slowest;
         Optional<Proposal> best = watched(() -> candidates(present, machines, costs, slowest / mean)).stream()
                 .filter(plan -> plan.estimate().busiestSeconds() * gainMin < slowest)
-                .filter(plan -> pace(costs(present.with(plan, machines), machines)) * GAIN_MIN < pace(costs))
                 .filter(plan -> present.canMoveTo(plan) && fits(present, plan, bytesFree, 1))
                 .map(plan -> proposal(present, present.with(plan, machines), bytesFree, slowest))
                 .filter(proposal -> total(proposal, iterations) < slowest * iterations)
@@ -113,27 +109,6 @@ public final class Balancer {
         best.ifPresent(proposal ->
                 owedSeconds = (slowest + proposal.assignment().plan().estimate().busiestSeconds()) / 2);
         return best;
-    }
-
-    /**
-     * The time to expect of whichever node will be the slowest, as a soft maximum. The price of links drifts so much that any node near the
-     * top may be the one, and relieving only today's gains little.
-     */
-    private static double pace(List<TileRebalancer.Cost> costs) {
-        double slowest =
-                costs.stream().mapToDouble(TileRebalancer.Cost::seconds).max().orElseThrow();
-        double drift = LINK_DRIFT
-                * costs.stream()
-                        .mapToDouble(TileRebalancer.Cost::networkSeconds)
-                        .average()
-                        .orElseThrow();
-        return drift == 0
-                ? slowest
-                : slowest
-                        + drift
-                                * Math.log(costs.stream()
-                                        .mapToDouble(cost -> Math.exp((cost.seconds() - slowest) / drift))
-                                        .sum());
     }
 
     /** Runs the planner under its time limit. If that fails, the job simply keeps its present layout. */
