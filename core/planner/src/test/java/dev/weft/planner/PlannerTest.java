@@ -113,6 +113,37 @@ final class PlannerTest {
                 .allMatch(bytes -> bytes <= 1.5 * 2 * mixed.networkBytes() / nodes);
     }
 
+    @Test
+    void sumsInAnyOrderShortenTheRoundTripAndMakeNoHotNode() {
+        Plan plan = plan(Precision.INT8.applyTo(FULL), workers(400));
+        Estimate integers = plan.estimate();
+        Estimate mixed = Planner.price(Precision.MIXED.applyTo(FULL), plan.layout(), workers(400), LinkCosts.NETWORK)
+                .estimate();
+
+        assertThat(plan.layout().thrift()).isEqualTo(MemoryPolicy.NONE);
+        assertThat(integers.roundTripSeconds()).isLessThan(0.6 * mixed.roundTripSeconds());
+        assertThat((double) integers.networkBytes()).isLessThan(0.67 * mixed.networkBytes());
+        assertThat(integers.maxFanIn()).isLessThanOrEqualTo(50);
+        assertThat(integers.nodes())
+                .extracting(NodeLoad::bytesMoved)
+                .allMatch(bytes -> bytes <= 1.5 * 2 * integers.networkBytes() / 400);
+    }
+
+    @ParameterizedTest(name = "width {0} on {1} nodes")
+    @CsvSource({"2048, 8", "5003, 25", "6110, 24"})
+    void wholeSegmentsLeaveTheNodesEven(int width, int nodes) {
+        Program program = Precision.INT8.applyTo(network(Collections.nCopies(11, width), 8192));
+        Plan plan = Planner.plan(program, Geometry.parse("layout = pipeline"), workers(nodes), LinkCosts.LOOPBACK);
+
+        assertThat(plan.layout().homes())
+                .flatMap(Layout.Home::tiles)
+                .allMatch(tile -> tile.rect().rows().from() % 256 == 0
+                        && tile.rect().cols().from() % 256 == 0);
+        assertThat(plan.layout().groupRows() % 256).isZero();
+        assertThat(plan.estimate().busiestSeconds())
+                .isLessThan(1.1 * plan.estimate().meanSeconds());
+    }
+
     @ParameterizedTest(name = "{1} after {0}")
     @CsvSource(
             delimiter = '|',

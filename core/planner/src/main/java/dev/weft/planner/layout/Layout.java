@@ -12,6 +12,7 @@ import java.util.List;
  * @param replicas how many equal sets of nodes each hold the whole model and take a part of the batch
  * @param homes the tiles of the matrices that cause most of the work, in the last replica; all other values are placed beside these
  * @param block the rows and columns of a stored block
+ * @param grain the multiples on which tiles and groups of rows end
  * @param microBatch how many rows of the batch travel through the pipeline together
  * @param groupRowsMax about how many rows a gradient takes at once; each time it reads and writes a whole tile, so more is cheaper
  * @param pieceWidth the most columns of a result that one task computes, and that one message carries along a chain

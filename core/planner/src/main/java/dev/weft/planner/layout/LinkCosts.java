@@ -3,7 +3,7 @@ package dev.weft.planner.layout;
 import dev.weft.tensor.wire.MatrixCodec;
 
 /**
- * What a cluster's links cost. Sending and receiving take processor time, which is given as the arithmetic that both
+ * What a cluster's links cost. Sending and receiving take processor time, which is given as the float32 arithmetic that both
  * ends together could have done instead. So a node that is half as fast also sends half as fast.
  *
  * @param latencySeconds from one busy node to another

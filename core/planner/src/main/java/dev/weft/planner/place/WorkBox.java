@@ -10,7 +10,9 @@ import java.util.List;
 
 /**
  * One node's part of an operator: a rectangle of the result, over a range of the index that is summed. Boxes with the
- * same result and adjacent ranges form a chain, along which the partial sums travel.
+ * same result and adjacent ranges form a chain, along which the partial sums travel, unless they have {@link SumRoutes}.
+ *
+ * @param turns the micro-batches for which the node has this part
  */
 public record WorkBox(Rect result, Span inner, int node, Turns turns) {
     private static final Span NO_SUM = Span.of(1);
