@@ -43,6 +43,11 @@ final class BesideTrees implements Runnable {
     @Option(names = "--seeds", description = "How many models each learner makes (default: ${DEFAULT-VALUE}).")
     int seeds = 3;
 
+    @Option(
+            names = "--search",
+            description = "Let Weft search for so many seconds, which needs a holdout, and tune LightGBM.")
+    int searchSeconds;
+
     @CommandLine.Mixin
     ResultFile resultFile = new ResultFile();
 
@@ -89,7 +94,10 @@ final class BesideTrees implements Runnable {
                         seed,
                         classifies ? "" : ", task = 'regression'",
                         options.isBlank() ? "" : ", " + options));
-        sql.execute("TRAIN MODEL network FOR %d EPOCHS".formatted(epochs));
+        sql.execute(
+                searchSeconds > 0
+                        ? "TRAIN MODEL network FOR INTERVAL '%d' SECOND SEARCH".formatted(searchSeconds)
+                        : "TRAIN MODEL network FOR %d EPOCHS".formatted(epochs));
         return sql.doubleValue("SELECT %s FROM TABLE(evaluate(model => 'network', input => TABLE(tested)))"
                 .formatted(classifies ? "auc" : "rmse"));
     }
@@ -97,7 +105,14 @@ final class BesideTrees implements Runnable {
     private double trees(Path learned, Path tested, int seed) {
         String script = Resources.file("peers/trees.py").toString();
         return Double.parseDouble(Peer.lastLine(Command.run(
-                "env", "python3", script, learned.toString(), tested.toString(), label, String.valueOf(seed))));
+                "env",
+                "python3",
+                script,
+                learned.toString(),
+                tested.toString(),
+                label,
+                String.valueOf(seed),
+                searchSeconds > 0 ? "tuned" : "default")));
     }
 
     private double meanOverSeeds(String title, String learner, IntToDoubleFunction measure) {
