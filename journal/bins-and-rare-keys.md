@@ -74,3 +74,42 @@ by position, so a source whose rows are all new each night has its rare keys hid
 
 Joining texts in `TRANSFORM` gives the same model, but an export leaves that out, and ONNX cannot hash text. So a cross's id is a polynomial, modulo 2⁶⁴, of what the graph has anyway: a category's position, a key's id, a whole number.
 A cross is hidden wherever one of its columns is, since an unseen value always makes an unseen combination.
+On flights, the cross of both airports and the hour raised the AUC from 0.735 to 0.755, with one seed.
+
+## In Weft
+
+These are means of three seeds from `weft bench trees`, on a shared Zen 5 EPYC. Flights had a label, no other option and one pass, and were tested on June. The others had `holdout = 0.1, patience = 3`, and were tested on a random fifth.
+
+| Table (R package) | Rows | | Weft | LightGBM | |
+|---|--:|---|--:|--:|---|
+| flights | 2.5M | AUC | 0.7349 | 0.6935 | Weft |
+| Adult (arules) | 26k | AUC | 0.9259 | 0.9296 | level |
+| diamonds (ggplot2), log price | 43k | RMSE | 0.0916 | 0.0917 | level |
+| credit_data (modeldata) | 3.6k | AUC | 0.8575 | 0.8341 | Weft |
+| concrete (modeldata) | 820 | RMSE | 4.191 | 4.307 | level |
+| not tuned to: spam (kernlab) | 3.7k | AUC | 0.9834 | 0.9856 | level |
+| not tuned to: lending_club (modeldata) | 7.9k | AUC | 0.7149 | 0.6482 | Weft |
+| not tuned to: hotel_rates (modeldata) | 12k | RMSE | 14.77 | 14.13 | level |
+| not tuned to: mlc_churn (modeldata) | 4k | AUC | 0.9118 | 0.9270 | trees |
+| not tuned to: deliveries (modeldata) | 8k | RMSE | 2.068 | 2.016 | level |
+| not tuned to: ames (modeldata), log price | 2.3k | RMSE | 0.1317 | 0.1217 | trees |
+
+At first every source had two layers. But without a holdout, thirty passes then overfitted small tables, which the old defaults did not. We blamed the bins, wrongly:
+
+| After thirty passes, one seed | Credit, AUC | Linear, RMSE |
+|---|--:|--:|
+| One layer, no bins, Adam at 0.001 | 0.862 | 0.524 |
+| Two layers, no bins | 0.813 | 0.627 |
+| Two layers | 0.823 | 0.632 |
+| **One layer, as under 10,000 rows** | 0.852 | 0.526 |
+
+We tried no other threshold. That change also took deliveries from 2.217 to 2.068. In five passes over Zipf, hiding rare keys gave 0.751 against 0.711.
+
+A search of two minutes, with one seed, on a machine so overloaded that it had perhaps two cores:
+
+| Table | Weft | Tuned LightGBM | |
+|---|--:|--:|---|
+| Flights, AUC | 0.743 | 0.747, in an earlier run with 300 trees of 255 leaves | level |
+| Adult, AUC | 0.9272 | 0.9277 | level |
+| Diamonds, RMSE | 0.0918 | 0.0860 | trees |
+| Hotels, RMSE | 14.53 | 12.83 | trees |

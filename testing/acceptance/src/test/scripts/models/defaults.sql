@@ -67,7 +67,7 @@ CREATE VIEW june AS SELECT * FROM flights WHERE month(at) = 6;
 SELECT (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'bounded', input => TABLE(june)))) AS bounded,
        (SELECT round(avg(probabilities[2]), 1) FROM TABLE(predict(model => 'trending', input => TABLE(june)))) AS trending;
 > bounded | trending
-> 0.2 | 0.1
+> 0.2 | 0.0
 DROP MODEL bounded;
 DROP MODEL trending;
 

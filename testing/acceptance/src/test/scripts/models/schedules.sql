@@ -6,7 +6,7 @@ SHOW CREATE MODEL nightly;
 > CREATE MODEL nightly WITH (
 >     label = 'y',
 >     task = 'classification',
->     hidden = ARRAY[128, 128],
+>     hidden = ARRAY[128],
 >     activation = 'relu',
 >     optimizer = 'muon',
 >     weight_decay = 0,

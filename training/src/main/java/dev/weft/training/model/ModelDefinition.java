@@ -19,6 +19,8 @@ import java.util.Optional;
  */
 public record ModelDefinition(
         ModelOptions options, SourceQuery source, String program, Optional<String> transform, boolean evenTies) {
+    private static final long ROWS_FOR_A_SECOND_LAYER = 10_000;
+
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
         Map<String, Object> given = new LinkedHashMap<>(options);
         if (ownProgram.isPresent()) {
@@ -47,8 +49,21 @@ public record ModelDefinition(
         if (embedded.size() == options.inputs().embed().size()) {
             return this;
         }
+        return withOption("embed", embedded);
+    }
+
+    /** This definition with the default layers for so many rows. A small source overfits a second; see journal/bins-and-rare-keys.md. */
+    public ModelDefinition withLayersFor(long rows) {
+        return options.network()
+                .filter(_ -> rows < ROWS_FOR_A_SECOND_LAYER)
+                .map(shape ->
+                        withOption("hidden", List.of(shape.hidden().getFirst().longValue())))
+                .orElse(this);
+    }
+
+    private ModelDefinition withOption(String name, Object value) {
         Map<String, Object> values = options.values();
-        values.put("embed", embedded);
+        values.put(name, value);
         return of(values, source, Optional.empty()).transforming(transform);
     }
 

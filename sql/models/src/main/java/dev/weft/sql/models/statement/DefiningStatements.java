@@ -132,11 +132,13 @@ final class DefiningStatements {
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs =
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), definition.options(), store, open.lease());
+            ModelDefinition sized =
+                    create.options().containsKey("hidden") ? definition : definition.withLayersFor(encoding.rows());
             Model written = new Model(
                     create.model(),
                     UUID.randomUUID().toString(),
                     Instant.now(),
-                    withAffordableChecks(definition.fittedTo(encoding), create, encoding),
+                    withAffordableChecks(sized.fittedTo(encoding), create, encoding),
                     inputs);
             Model model = limits.plan(source.user(), () -> {
                 check(written, create.program());
