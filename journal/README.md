@@ -37,6 +37,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
 | [8-bit precision](int8-precision.md) | Which products run on integers, where values are rounded, and who gets it unasked |
 | [The round trip](round-trip.md) | Why a long mixed sum is two chains that meet, and how hops were made shorter and fewer |
+| [Sums in any order](sums-in-any-order.md) | Why the nodes of a long 8-bit sum take turns at adding it up, and how far that is from the roofline |
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |

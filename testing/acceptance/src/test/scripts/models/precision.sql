@@ -51,6 +51,19 @@ SELECT w.fingerprint = s.fingerprint AS same_on_any_layout FROM wide.versions w 
 > same_on_any_layout
 > true
 
+-- In 8 bits such a sum is exact in any order, and its nodes take turns at adding it up.
+-- quiet
+ALTER MODEL wide SET (precision = 'int8');
+-- quiet
+ALTER MODEL spread SET (precision = 'int8', geometry = 'nodes = 3, layout = grid, micro_batch = 16');
+-- quiet
+TRAIN MODEL wide TO VERSION 8;
+-- quiet
+TRAIN MODEL spread TO VERSION 8;
+SELECT w.fingerprint = s.fingerprint AS same_on_any_layout FROM wide.versions w JOIN spread.versions s USING (version) WHERE version = 8;
+> same_on_any_layout
+> true
+
 ALTER MODEL exact SET (precision = 'half');
 > ERROR: Option 'precision' must be one of 'float32', 'mixed', 'int8'
 
