@@ -36,3 +36,70 @@ With `relu` nothing else reads the value, and there is no copy.
 
 A version's tiles may end inside a segment. A tile therefore scores every segment that begins in it, and reads the rest of its last one from its neighbours.
 Scoring adds its segments in order, since it has no round trip to hide, and so does without the grid's error.
+
+An exported model computes in float32. This is ONNX Runtime against `predict`, on about 6,000 rows:
+
+| Model | Mean difference | Largest | Rows of another class |
+|---|--:|--:|--:|
+| *Text* (below), six layers of 512, in a row's most changed probability | 0.0031 | 0.022 | 1.0% |
+| The same at 1,024 | 0.0018 | 0.014 | 1.1% |
+| Friedman's regression, two layers of 512, in deviations of the label | 0.009 | 0.049 | |
+| The same at 1,024 | 0.009 | 0.050 | |
+
+## Does it learn as well?
+
+*Text* predicts a character of Python's standard library from the eight before it, with 600,000 rows. Weft trained six layers of 1,024 for 300 iterations of 512 rows, with a
+decaying rate, from the same weights on the same batches. The middle columns give the steps that 8 bits needed for float32's held-out loss at some iteration, over that iteration.
+
+| Optimizer | Seed | At 100 | At 150 | At 200 | Last loss: float32 | int8 |
+|---|--:|--:|--:|--:|--:|--:|
+| SGD, 0.1 | 1 | 1.00 | 1.00 | 1.00 | 2.790 | 2.790 |
+| | 2 | 0.75 | 1.00 | 1.00 | 2.789 | 2.789 |
+| | 3 | 1.14 | 1.00 | 0.99 | 2.771 | 2.769 |
+| Adam, 0.0007 | 1 | 1.02 | 1.01 | 1.02 | 1.955 | 1.959 |
+| | 2 | 1.01 | 1.00 | 1.01 | 1.956 | 1.956 |
+| | 3 | 1.00 | 0.99 | 0.99 | 1.953 | 1.949 |
+
+The target is 1.05, and one of the eighteen figures is over it. These sums are short, so the runs say nothing of the grid. Single runs with Adam, at a width of 512:
+
+| Network | Iterations | Last loss: float32 | int8 |
+|---|--:|--:|--:|
+| Five layers of `tanh` | 300 | 2.095 | 2.095 |
+| Five of `gelu`, residual and normalised | 300 | 1.900 | 1.903 |
+| Five of `sigmoid` | 300 | 3.118 | 3.130 |
+| Six of `sigmoid` | 1,200 | 2.681 | 2.686 |
+| Friedman's regression | 800 | 0.428 | 0.429 |
+
+Deep sigmoids lose the most, probably because their values hardly vary between examples at first.
+
+The default begins at 512 by 512, the narrowest layer that was tried. There an iteration on one core was 1.4 times as fast as float32 that skips zeros with two hidden layers, and 1.7 times with six.
+
+## Where the time goes
+
+This is `desk` cut down to three nodes of one core and five hidden layers, on a Zen 5 EPYC with a load average of 50 to 160 on its 32 cores. **The runs took 9 to 25 s, and are noisy.**
+
+| Steady samples a second | int8 | float32 | float32 that skips zeros | mixed that skips zeros |
+|---|--:|--:|--:|--:|
+| SGD, in turn | 8,212; 7,118; 9,946 | 3,880; 4,017; 4,340 | | |
+| SGD, with micro-batches of 512 | 8,965; 7,684; 8,995 | 3,747; 4,040 | 4,731 | |
+| Adam, the same | 8,664 | | 4,523 | 4,432 |
+| Widths of 1,900, 2,333, 1,111, 2,700 and 1,530, the same | 5,895 | | 2,676 | 3,595 |
+| Batch 512 | 5,240 | | 2,702 | 2,446 |
+
+That is 1.8 to 2.3 times float32, against a target of 2.5. Over these short statements as a whole it was 1.6, 1.7 and 2.3. A node's seconds in an iteration of the last pair:
+
+| | Products | Formulas | Packing | Links | Other threads, such as the JIT's | Waiting |
+|---|--:|--:|--:|--:|--:|--:|
+| float32 | 0.696 | 0.020 | 0.034 | 0.047 | 0.105 | 0.070 |
+| int8 | 0.241 | 0.025 | 0.030 | 0.048 | 0.063 | 0.037 |
+
+The products are 2.9 times as fast, and the passes over memory and the links are not faster at all. The links' threads count in two of these columns.
+
+| Change | Its own gain |
+|---|---|
+| Plain bytes in place of Rice's code, where links are cheap | Coding and decoding fell from 1.02 to 0.18 ns an element, and the links from 0.062 to 0.041 or 0.047 s. The bytes rose from 61 to 82 MB |
+| Micro-batches of 128 rows, not 512 | On a quieter machine, waiting fell from 0.06 or 0.09 s to 0.02 or 0.04, and the products were no slower. At 64 they were 15% slower. The first two rows above do not show the gain |
+| Rounding inside the formula | It costs 0.13 ns an element, on top of 0.17 for the bias and `relu`. A pass of its own was not built |
+
+**What is left.** In a job that formula takes 1 ns an element, and not 0.3, probably because the weights have pushed the product's result out of the second-level cache. Applying it inside the product's kernel
+might gain 4%. Sums that are added in order still travel as floats, and are 44% of the bytes here. Neither was tried.
