@@ -22,6 +22,9 @@ segment is free, so a word takes terms 16 apart, and quantizing needs no shuffle
 We had guessed that a primitive takes some kilobytes. It takes half a megabyte, and 96 shapes took 48 MB. So edges get three heights in place of six, which leaves 51 shapes.
 The library's file adds 35 MB of shared, reclaimable pages.
 
+**A damaged library.** We had trusted the loader to refuse one. A file cut to 40 MB killed the node with SIGBUS inside the loader, before any proof could run.
+So both files' checksums are compared first.
+
 **Sums on a grid** are added in floats while the operands' norms prove that exact, and a row moves to doubles only when they do not. That costs 2 to 5% against a plain chain.
 
 ## Scaling the sums

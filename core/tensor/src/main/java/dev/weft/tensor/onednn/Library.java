@@ -11,7 +11,6 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,9 +40,6 @@ final class Library {
     }
 
     static Library load(Path file) {
-        if (!Files.isReadable(file)) {
-            throw new OneDnnException(file + " is missing");
-        }
         try {
             // OpenMP pins the thread that loads it to one core, if the environment asks for that.
             return CompletableFuture.supplyAsync(

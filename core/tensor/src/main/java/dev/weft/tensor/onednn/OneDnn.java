@@ -45,7 +45,8 @@ public final class OneDnn {
         }
         URI classes = URI.create(
                 OneDnn.class.getProtectionDomain().getCodeSource().getLocation().toString());
-        OneDnn oneDnn = new OneDnn(new Engine(Library.load(Path.of(classes).resolveSibling("onednn/libdnnl.so.3"))));
+        Path file = LibraryFiles.intactIn(Path.of(classes).resolveSibling("onednn"));
+        OneDnn oneDnn = new OneDnn(new Engine(Library.load(file)));
         if (isSlow(oneDnn.implementation())) {
             throw new OneDnnException("oneDNN has no fast code for this processor");
         }

@@ -93,15 +93,20 @@ final class OneDnnTest {
     }
 
     @Test
-    void aLibraryThatCannotBeLoadedLeavesTheWorkToJava(@TempDir Path dir) throws IOException {
+    void aLibraryThatIsMissingOrCutShortLeavesTheWorkToJava(@TempDir Path dir) throws IOException {
         Path copy = dir.resolve("classes/dev/weft/tensor/onednn/OneDnn.class");
         Files.createDirectories(copy.getParent());
         try (var original = OneDnn.class.getResourceAsStream("OneDnn.class")) {
             Files.copy(original, copy);
         }
-        Files.createDirectories(dir.resolve("onednn/libdnnl.so.3"));
         String path = dir.resolve("classes") + File.pathSeparator + System.getProperty("java.class.path");
-        assertThat(FreshJvm.run(List.of("--class-path=" + path), Source.class)).contains("cannot load", "source: java");
+        assertThat(FreshJvm.run(List.of("--class-path=" + path), Source.class)).contains("is missing", "source: java");
+
+        try (var whole = Files.newInputStream(Path.of("target/onednn/libdnnl.so.3"))) {
+            Files.write(
+                    Files.createDirectory(dir.resolve("onednn")).resolve("libdnnl.so.3"), whole.readNBytes(1 << 20));
+        }
+        assertThat(FreshJvm.run(List.of("--class-path=" + path), Source.class)).contains("is damaged", "source: java");
     }
 
     @Test
