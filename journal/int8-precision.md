@@ -103,3 +103,22 @@ The products are 2.9 times as fast, and the passes over memory and the links are
 
 **What is left.** In a job that formula takes 1 ns an element, and not 0.3, probably because the weights have pushed the product's result out of the second-level cache. Applying it inside the product's kernel
 might gain 4%. Sums that are added in order still travel as floats, and are 44% of the bytes here. Neither was tried.
+
+## Which models get it unasked
+
+We trained some forty small models in both precisions on generated rows, with one seed each. Other activations, residual blocks, dropout, keys, extreme weights of rows,
+1,000 classes, 24 layers and batches from 1 to 1,000 ended within 4% of float32's held-out figure. The worst were these:
+
+| Model | Float32 | 8 bits |
+|---|---|---|
+| `standardize = false`, one feature near 100: RMSE | 0.0067 | 0.144 |
+| The same, classifying: log loss | 0.018 | 0.030 |
+| `standardize_label = false`, a label near 100: RMSE | 0.249 | 0.288 |
+| Unscaled features near 1.7e9, or labels of 1e7, with a layer of 4,500 | Finite | NaN by iteration 2, at the grid's limit |
+| A program with such a layer, whose initial weights have a deviation of 1 | A loss of 28,000 | NaN likewise |
+| Labels without noise, fitted to 0.2% of their deviation: RMSE | 0.00066 | 0.00092 |
+
+Three more regressions without noise had an RMSE that was 6%, 20% and 27% higher.
+
+A large mean takes up the seven bits of every activation, and what varies is lost below them. So a model that turns scaling off stays float32 unless it asks.
+The last two rows remain: the grid has no bits to spare, and rounding leaves a floor of noise.

@@ -8,6 +8,7 @@ import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -88,10 +89,13 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
 
     /**
      * This model with the precision that it gets unless its author names one. A program without MINIMIZE may count or solve exactly, so
-     * it is never rounded unasked.
+     * it is never rounded unasked. Nor is a model of unscaled numbers: their mean would use up the few digits, and their sums may be
+     * too large to add exactly. See journal/int8-precision.md.
      */
     public Model withDefaultPrecision() {
-        return options().optimization().isPresent() && IntegerProducts.hasWideLayer(program())
+        boolean scaled = options().standardize()
+                && (options().task() != Task.REGRESSION || options().standardizeLabel());
+        return scaled && options().optimization().isPresent() && IntegerProducts.hasWideLayer(program())
                 ? withDefinition(definition.altered(Map.of("precision", "int8")))
                 : this;
     }

@@ -50,6 +50,20 @@ final class Int8Test {
     }
 
     @Test
+    void unscaledNumbersAreNotRoundedUnasked() {
+        for (String unscaled : List.of("standardize = false, standardize_label = true", "standardize_label = false")) {
+            sql.execute("""
+                    CREATE OR REPLACE MODEL eight WITH (label = 'price', task = 'regression', %s, %s)
+                    AS SELECT 1.7e9 + id AS seconds, 100 + x AS price FROM waves""".formatted(WIDE, unscaled));
+            assertThat(text("SHOW CREATE MODEL eight")).contains("precision = 'float32'");
+        }
+        sql.execute(
+                "CREATE OR REPLACE MODEL eight WITH (label = 'x', task = 'regression', %s) AS SELECT x, y FROM waves"
+                        .formatted(WIDE));
+        assertThat(text("SHOW CREATE MODEL eight")).contains("precision = 'int8'");
+    }
+
+    @Test
     void thePrintedProgramNamesItsRoundingsAndHasTheSameBitsOnAnotherLayout() {
         create(
                 "hidden = ARRAY[520, 530, 520], residual = true, embed = ARRAY['shop'], batch_size = 300, geometry = 'nodes = 1'",
