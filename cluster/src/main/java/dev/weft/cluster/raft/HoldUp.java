@@ -24,15 +24,17 @@ final class HoldUp {
     private WaitLogger waitLogger = new WaitLogger();
     private Optional<String> reason = Optional.empty();
     private Deadline lapses = Deadline.after(Duration.ZERO);
+    private boolean awaitsJurors;
 
     void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
         note("the gateway at %s is absent, and so are the workers at %s, which witness the commits meanwhile"
                 .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
-    void bySilenceOfJurors(Collection<Jury.Juror> jurors) {
+    synchronized void bySilenceOfJurors(Collection<Jury.Juror> jurors) {
         note("the workers at %s are absent, which witness for the only gateway"
                 .formatted(names(jurors.stream().map(Jury.Juror::address))));
+        awaitsJurors = true;
     }
 
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
@@ -56,6 +58,7 @@ final class HoldUp {
             waitLogger = new WaitLogger();
         }
         reason = Optional.of(why);
+        awaitsJurors = false;
         lapses = Deadline.after(LASTS);
         waitLogger.waiting("The catalog waits, because " + why + ADVICE);
     }
@@ -63,6 +66,13 @@ final class HoldUp {
     /** A quorum was met after all. */
     synchronized void end() {
         reason = Optional.empty();
+    }
+
+    /** The only gateway commits by itself, so its commit says nothing of the {@link Jury}. */
+    synchronized void committed() {
+        if (!awaitsJurors) {
+            end();
+        }
     }
 
     /** Continues a sentence after "because". */

@@ -33,15 +33,22 @@ final class PanelKeeper {
     private final Catalog catalog;
     private final ReplicaSupervisor supervisor;
     private final Leadership leadership;
+    private final Summons summons;
     private final Supplier<List<Member>> alive;
     private final BanList<String> unwell = new BanList<>(Duration.ofSeconds(10));
     private Map<Member, Enrolment> enrolled = Map.of();
     private Deadline checkDue = Deadline.after(Duration.ZERO);
 
-    PanelKeeper(Catalog catalog, ReplicaSupervisor supervisor, Leadership leadership, Supplier<List<Member>> alive) {
+    PanelKeeper(
+            Catalog catalog,
+            ReplicaSupervisor supervisor,
+            Leadership leadership,
+            Summons summons,
+            Supplier<List<Member>> alive) {
         this.catalog = catalog;
         this.supervisor = supervisor;
         this.leadership = leadership;
+        this.summons = summons;
         this.alive = alive;
     }
 
@@ -61,13 +68,21 @@ final class PanelKeeper {
         }
     }
 
-    /** An update begins with a read, so each jury is heard before the next is named. */
+    /**
+     * An update begins with a read, so each jury is heard before the next is named. The next must have answered too, since a
+     * gateway that has just started takes dead workers for alive, and a silent jury could never be replaced.
+     */
     private void keepJury(Replica replica) {
         Snapshot latest = catalog.latest();
-        if (!nextJury(replica, latest).equals(Jury.in(latest))) {
-            catalog.update(snapshot -> Transaction.on(snapshot)
-                    .put(Jury.KEY, nextJury(replica, snapshot))
-                    .build());
+        Jury next = nextJury(replica, latest);
+        if (!next.equals(Jury.in(latest)) && summons.isAnsweredBy(next)) {
+            catalog.update(snapshot -> {
+                Transaction.Builder change = Transaction.on(snapshot);
+                if (nextJury(replica, snapshot).equals(next)) {
+                    change.put(Jury.KEY, next);
+                }
+                return change.build();
+            });
         }
     }
 

@@ -211,7 +211,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** On the leader, keeps workers ready to witness the commits while a gateway is absent. */
     public Registration keepWitnesses(Supplier<List<Member>> alive) {
         return BackgroundLoop.start(
-                "catalog-panel", () -> PanelKeeper.PERIOD, new PanelKeeper(this, supervisor, leadership, alive)::step);
+                "catalog-panel",
+                () -> PanelKeeper.PERIOD,
+                new PanelKeeper(this, supervisor, leadership, summons, alive)::step);
     }
 
     /** See {@link VoterChanges#claimVote}. */

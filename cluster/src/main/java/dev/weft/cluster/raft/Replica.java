@@ -82,7 +82,7 @@ final class Replica implements AutoCloseable {
         transport = new RatisTransport(this);
         machine = new CatalogMachine(folder, mark, this::commitIndex, onSnapshot, index -> {
             stalls.progressed();
-            holdUp.end();
+            holdUp.committed();
             transport.announceCommit(index);
         });
         log = new ReplicaLog(this::raftLog, machine);

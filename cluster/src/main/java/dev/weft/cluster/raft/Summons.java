@@ -42,32 +42,46 @@ final class Summons {
     Snapshot witnessed(Deadline deadline) throws InterruptedException {
         Snapshot snapshot = latest.get();
         if (!Jury.in(snapshot).equals(Jury.NONE) && supervisor.replica().isOnlyVoter()) {
-            barrier.pass(this::hear, deadline);
+            try {
+                barrier.pass(_ -> hear(), deadline);
+            } catch (ClusterException e) {
+                throw supervisor.replica().holdUp().failure().orElse(e);
+            }
         }
         return snapshot;
+    }
+
+    /** Whether the catalog could go on now, if that were its jury. */
+    boolean isAnsweredBy(Jury jury) {
+        return jury.isSatisfiedBy(answersOf(jury));
     }
 
     void noticed(String worker, Address address) {
         whereabouts.put(worker, address);
     }
 
-    private Map<Juror, Boolean> hear(Deadline deadline) {
+    /** A round takes its full time, since one that a caller's deadline cut short would blame jurors who are well. */
+    private Map<Juror, Boolean> hear() {
         Replica replica = supervisor.replica();
         Jury jury = Jury.in(latest.get());
-        Map<Juror, Boolean> answers = ImmutableMap.copyOf(FanOut.gather(
-                jury.all(),
-                this::summon,
-                some -> jury.isSatisfiedBy(ImmutableMap.copyOf(some)),
-                deadline.remainingUpTo(Leadership.TIMEOUT),
-                threads));
+        Map<Juror, Boolean> answers = answersOf(jury);
         if (!jury.isSatisfiedBy(answers)) {
             if (!Thread.currentThread().isInterrupted()) {
                 replica.holdUp().bySilenceOfJurors(Sets.difference(jury.all(), answers.keySet()));
             }
-            throw replica.failure("The witnesses have not answered");
+            throw new ClusterException("The witnesses have not answered");
         }
         replica.holdUp().end();
         return answers;
+    }
+
+    private Map<Juror, Boolean> answersOf(Jury jury) {
+        return ImmutableMap.copyOf(FanOut.gather(
+                jury.all(),
+                this::summon,
+                some -> jury.isSatisfiedBy(ImmutableMap.copyOf(some)),
+                Leadership.TIMEOUT,
+                threads));
     }
 
     private Map.Entry<Juror, Boolean> summon(Juror juror) {

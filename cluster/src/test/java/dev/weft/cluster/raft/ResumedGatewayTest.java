@@ -71,6 +71,7 @@ final class ResumedGatewayTest {
     /** The follower whose answers to {@link #leader} come from a future that it will forget. */
     private volatile Address forgetful;
 
+    private volatile Set<Address> paused = Set.of();
     private volatile List<Member> living = List.of();
     private Address leader;
     private Address second;
@@ -146,16 +147,37 @@ final class ResumedGatewayTest {
         assertThat(awaitRead(only)).isEqualTo("new");
     }
 
+    /** A change that is sent again and again meanwhile must not erase the reason, which a recovery needs too. */
     @Test
-    void aRecoveryDismissesTheOnlyGatewaysWitnesses() {
+    void everyReaderIsToldWhichWitnessesAreSilent() {
+        Address only = startAlone();
+        paused = Set.of(new Address("w0", 1), new Address("w1", 1), new Address("w2", 1));
+        Transaction change = Transaction.on(catalogs.get(only).latest())
+                .put("other", "value")
+                .build();
+        CompletableFuture<Boolean> confirmed = CompletableFuture.supplyAsync(
+                () -> succeeds(() -> catalogs.get(only).commit(change)), Thread::startVirtualThread);
+        List<CompletableFuture<String>> reads = IntStream.range(0, 8)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(() -> read(only), Thread::startVirtualThread))
+                .toList();
+        assertThat(reads).allSatisfy(read -> assertThat(read.join()).contains("at w0:1, w1:1, w2:1 are absent"));
+        assertThat(confirmed.join()).isFalse();
+    }
+
+    /** @param takenForAlive a gateway that has just started takes every member for alive */
+    @ParameterizedTest
+    @CsvSource({"2", "5"})
+    void aRecoveryDismissesTheOnlyGatewaysWitnesses(int takenForAlive) {
         Address only = startAlone();
         living.subList(2, 5).forEach(worker -> cutOff.add(worker.address()));
-        living = living.subList(0, 2);
+        living = living.subList(0, takenForAlive);
         assertThat(read(only)).contains("'weft recover'");
 
         nodes.get(only).call(Peer.at(only), RaftCatalog.PREPARE_RECOVERY, true, Duration.ZERO);
         nodes.get(only).call(Peer.at(only), RaftCatalog.RECOVER, null, Duration.ZERO);
         assertThat(awaitRead(only)).isEqualTo("old");
+        Uninterruptibles.sleepUninterruptibly(PanelKeeper.PERIOD.multipliedBy(5));
+        assertThat(read(only)).isEqualTo("old");
         put(only, "new");
     }
 
@@ -443,6 +465,10 @@ final class ResumedGatewayTest {
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+            if (paused.contains(peer.address())) {
+                Uninterruptibles.sleepUninterruptibly(Leadership.TIMEOUT);
+                throw new Unreachable(peer, "it is paused", null);
             }
             Node callee = nodes.get(peer.address());
             if (callee == null || cutOff.contains(address) || cutOff.contains(peer.address())) {
