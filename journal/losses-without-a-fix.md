@@ -73,3 +73,15 @@ The jury cannot bring the changes back. It keeps the gateway from answering with
 
 A third reader, who had written none of this, accepted that argument and the first fix. They found four faults in our first jury, by reading: an empty disk voted, a restarted juror forgot the entry that it had seen, a failed save counted, and jurors that all moved
 to new addresses could never rejoin. All four are mended. The jury is not in the simulation.
+
+### The jury on real processes
+
+A fourth reader ran one dedicated gateway with five or six workers, and compared a table with the inserts that had been confirmed. None was lost or doubled, and no refused one was made. The steps were: two workers killed; three killed, paused or wiped;
+an old copy of the gateway while the three that knew better were paused, from which it never answered; all nodes restarted with the workers at new ports; drains down to four; two kinds of recovery; and a cluster of 19a2af73.
+One gateway cannot grow to three: the newcomers wait and say why. Three faults showed, and are mended, with tests in `ResumedGatewayTest`.
+
+- **A recovery did not end the stop** if the gateway had been restarted. It takes every member for alive in its first seconds, and so seated the same dead workers again. A jury is now named only once it has answered.
+- **Each commit erased the reason for the stop,** and the only gateway commits whenever a change is sent again. Clients then got no reason, and `weft recover` acts only while there is one.
+- **Workers that were well were named as absent,** by a round that its caller's deadline had cut short.
+
+The error still begins with "no majority of the gateways answers", before it names the workers. A gateway that starts while its jury is silent refuses connections, and says why only in its log.
