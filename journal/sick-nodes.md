@@ -13,7 +13,7 @@ A reply names only the nodes that are not well, and reading a verdict is a looku
 | Choice | Why, and what we passed over |
 |---|---|
 | Equal probes on every node: a read of 64 kB past the cache and a sync each second, and a megabyte each way every five | Real reads differ in size and in cache hits, so they cannot be compared. And a node that gets no work would give no evidence, and never come back. We did not build that design |
-| A node stands out if it is 8 times slower than the median of the others (4 for links and silences), and above a floor | A cluster that is slow everywhere blames nobody. A link that is a tenth as fast must be found |
+| A node stands out if it is 8 times slower than the median of the others (6 for links, and 4 for silences), and above a floor | A cluster that is slow everywhere blames nobody. A link that is a tenth as fast must be found |
 | It must stand out for 8 s without a break | A busy node is fast now and then, and a sick one never. An average would convict for one long stall |
 | A time that the node's own work explains is not held against it | A job may run on a few nodes only. A disk is excused by the bytes that the process has just moved, at 50 MB/s, and a link if a call of the node to itself is nearly as slow |
 | 15 s of health clear it, doubled at each relapse. At most a third are blamed | Each change of verdict costs a job a new layout |

@@ -88,8 +88,16 @@ final class LinkMonitor implements AutoCloseable {
     }
 
     private void record(double millis) {
-        recent.add(new Reading(millis, !Measure.TRANSFER.isHarmless(millis) && isProcessorToBlame(millis)));
+        boolean excused =
+                !Measure.TRANSFER.isHarmless(millis) && (isDistanceToBlame(millis) || isProcessorToBlame(millis));
+        recent.add(new Reading(millis, excused));
         last = recent.stream().min(Comparator.comparingDouble(Reading::millis));
+    }
+
+    /** Distance only excuses a time. Taking it off would leave most nodes at zero, and any other would then stand out. */
+    private boolean isDistanceToBlame(double millis) {
+        return roundTripMillisByPeer.values().stream()
+                .allMatch(roundTrip -> 2 * SLOW_START_ROUND_TRIPS * roundTrip > millis);
     }
 
     /** A call to itself needs no link. If that is nearly as slow, the node is busy, or its cipher is not compiled yet. */
@@ -97,27 +105,26 @@ final class LinkMonitor implements AutoCloseable {
         return 3 * transferMillis(membership.self()) > millis;
     }
 
-    /** The next nodes in the order of ids, so that each is probed by as few, and those of this rack first. */
+    /** The next nodes in the order of ids, so that each is probed by as few, and those of other machines in this rack first. */
     private List<Member> peers() {
         Member self = membership.self();
         List<Member> ring = new ArrayList<>(membership.members());
         Collections.rotate(ring, -ring.indexOf(self));
         List<Member> peers = ring.stream()
                 .filter(member -> !member.id().equals(self.id()) && membership.isFitFor(Duty.READS, member.id()))
-                .sorted(Comparator.comparing(member -> !member.rack().equals(self.rack())))
+                .sorted(Comparator.comparing((Member member) -> member.machine().equals(self.machine()))
+                        .thenComparing(member -> !member.rack().equals(self.rack())))
                 .limit(PEERS_MAX)
                 .toList();
         roundTripMillisByPeer.keySet().removeIf(id -> membership.member(id).isEmpty());
         return peers;
     }
 
-    /** The time in the slower direction, less what the peer's distance explains. It is infinite without an answer. */
+    /** The time in the slower direction. It is infinite without an answer. */
     private double transferMillis(Member peer) {
         try {
-            double roundTrip =
-                    roundTripMillisByPeer.merge(peer.id(), Math.min(time(peer, 0, 0), time(peer, 0, 0)), Math::min);
-            double millis = Math.max(time(peer, BYTES, 0), time(peer, 0, BYTES));
-            return roundTrip < 1 ? millis : Math.max(0, millis - SLOW_START_ROUND_TRIPS * roundTrip);
+            roundTripMillisByPeer.merge(peer.id(), Math.min(time(peer, 0, 0), time(peer, 0, 0)), Math::min);
+            return Math.max(time(peer, BYTES, 0), time(peer, 0, BYTES));
         } catch (RpcException _) {
             return Double.POSITIVE_INFINITY;
         }

@@ -9,7 +9,7 @@ public enum Measure {
     /** A small write and its sync. */
     SYNC(Ailment.SLOW_SYNCS, 50, 8, "ms"),
     /** A megabyte over the link, in its slower direction. */
-    TRANSFER(Ailment.SLOW_LINK, 5, 4, "ms for a megabyte"),
+    TRANSFER(Ailment.SLOW_LINK, 5, 6, "ms for a megabyte"),
     /** How much of each recent second the node's heartbeats were overdue. The judge measures this itself. */
     SILENCE(Ailment.PAUSES, 250, 4, "ms of each second");
 
