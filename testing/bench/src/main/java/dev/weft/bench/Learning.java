@@ -28,16 +28,6 @@ final class Learning implements Runnable {
     private static final String DEFAULTS = "defaults";
     private static final int HELD_OUT_ROWS = 8192;
 
-    /** Each bit of the label is the sign of a wave and two products, so there is much to learn, and no noise. */
-    private static final String WAVES = """
-            CREATE OR REPLACE TABLE learning_examples AS
-            SELECT id, CAST(x AS ARRAY(REAL)) AS x, reduce(sequence(0, 12, 4), 0, (bits, k) -> 2 * bits + if(
-                sin(3 * (x[k + 1] + x[(k + 5) %% 16 + 1])) + 3 * x[k + 2] * x[(k + 6) %% 16 + 1]
-                    + 4 * x[k + 3] * x[k + 4] * x[(k + 11) %% 16 + 1] > 0, 1, 0), bits -> bits) AS label
-            FROM (SELECT id, transform(sequence(0, 15), k ->
-                      from_big_endian_64(xxhash64(to_big_endian_64(%d) || to_big_endian_64(16 * id + k))) / pow(2, 63)) AS x
-                  FROM TABLE(generate_examples(rows => %d, inputs => 4)))""";
-
     @CommandLine.Spec
     @SuppressWarnings("NullAway.Init") // Picocli sets it.
     CommandLine.Model.CommandSpec command;
@@ -137,7 +127,7 @@ final class Learning implements Runnable {
     /** When each recipe reached the loss, if it did. */
     private List<Optional<Check>> race(Sql sql, int seed) {
         if (source.isEmpty()) {
-            sql.execute(WAVES.formatted(seed, Math.max(10L * HELD_OUT_ROWS, (long) iterations * batch * 9 / 8)));
+            sql.execute(waves(seed, Math.max(10L * HELD_OUT_ROWS, (long) iterations * batch * 9 / 8)));
         }
         Optional<Double> goal = loss;
         List<Optional<Check>> arrivals = new ArrayList<>();
@@ -163,6 +153,18 @@ final class Learning implements Runnable {
                     curve);
         }
         return arrivals;
+    }
+
+    /** Each bit of the label is the sign of a wave and two products, so there is much to learn, and no noise. */
+    private static String waves(int seed, long rows) {
+        return """
+            CREATE OR REPLACE TABLE learning_examples AS
+            SELECT id, CAST(x AS ARRAY(REAL)) AS x, reduce(sequence(0, 12, 4), 0, (bits, k) -> 2 * bits + if(
+                sin(3 * (x[k + 1] + x[(k + 5) %% 16 + 1])) + 3 * x[k + 2] * x[(k + 6) %% 16 + 1]
+                    + 4 * x[k + 3] * x[k + 4] * x[(k + 11) %% 16 + 1] > 0, 1, 0), bits -> bits) AS label
+            FROM (SELECT id, transform(sequence(0, 15), k ->
+                      from_big_endian_64(xxhash64(to_big_endian_64(%d) || to_big_endian_64(16 * id + k))) / pow(2, 63)) AS x
+                  FROM TABLE(generate_examples(rows => %d, inputs => 4)))""".formatted(seed, rows);
     }
 
     private void create(Sql sql, String recipe, int seed) {
