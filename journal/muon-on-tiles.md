@@ -40,4 +40,5 @@ On `desk` in 8 bits, an iteration took 0.51 to 0.52 s with tiles of 128, and 0.5
 - **A task that is learned at once.** On noisy Gaussian classes it ended at 0.260, and Adam at 0.235.
 - **One of two long runs.** After 2,000 steps at a width of 256 it had 0.191 on waves, for Adam's 0.288. But on text its lead was gone after 1,000 steps, and it ended at 1.647, for 1.613. Plain Adam at 0.001 had 0.417 and 1.709.
   A decoupled decay of 0.3 brought it to 1.614, and **0.4 of the inner layers' rate to 1.568**. Half the rate costs deep networks little in short runs, and shallow ones more.
-  So the rate should probably fall with the depth. That rests on one run, and is not built.
+  So Muon's rate is divided by the cube root of the number of inner layers, which leaves 0.46 of it for ten. That rests on one long run.
+  Every other figure here and in the recipe's entry predates it, except for the trials that name an inner rate.

@@ -18,6 +18,7 @@ This is `weft bench learning --nodes 8 --memory 12G --width W --iterations 80 --
 | 4,096 | 20692 | 1.220 | 132.5 s | Not finished | | Not run |
 | 4,096 | 32151 | 1.228 | 132.4 s | Not finished | | Not run |
 
+These figures predate [the lower rate of Muon in deep networks](muon-on-tiles.md#where-it-loses), with which so short a run will need somewhat more steps.
 The runs had a time limit, which was too short, and a third at 4,096 gave nothing. So **Muon has no result above a width of 2,048, and Adam's rate was not swept on `desk`**. It is the best of the trials at 512.
 At 4,096 we know only that the rate still holds for Adam. The runs are short, and [the gain shrinks in longer ones](muon-on-tiles.md#where-it-loses).
 

@@ -126,7 +126,8 @@ public final class Minimization {
             String comment = tables == trained.getFirst() ? "\n-- " + heading + "\n" : "";
             added.define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
         }
-        OptimizerSteps steps = new OptimizerSteps(options, added);
+        OptimizerSteps steps = new OptimizerSteps(
+                options, added, layers.values().stream().filter(Layer::inner).count());
         steps.prepare(trained);
         (options.treatsAllTablesAlike() || layers.isEmpty() ? trained : byLayer(trained, layers))
                 .forEach(steps::update);

@@ -18,8 +18,10 @@ import java.util.stream.Collectors;
  *       3         the guess at step 1        a guess at step 2, from batch 3
  *       4         step 1                     step 2, from batches 3 and 4
  * </pre>
+ *
+ * @param innerLayers how many matrices have a layer before them and another after them
  */
-record OptimizerSteps(Optimization options, AddedDefinitions added) {
+record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLayers) {
     /** Defines what the updates of all tables start from. */
     void prepare(List<TrainedTables> trained) {
         if (options.provisional()) {
@@ -101,7 +103,7 @@ record OptimizerSteps(Optimization options, AddedDefinitions added) {
                     recurrence,
                     family,
                     family + "_direction",
-                    "p.m - %s * sqrt(%d) * g.m".formatted(rate, options.tile()));
+                    "p.m - %s * %s * g.m".formatted(rate, muonScale()));
             return;
         }
         switch (options.optimizer()) {
@@ -133,6 +135,12 @@ record OptimizerSteps(Optimization options, AddedDefinitions added) {
     private boolean orthogonalizes(TrainedTables tables) {
         return options.optimizer() == StandardNetwork.Optimizer.MUON
                 && tables.layer().inner();
+    }
+
+    /** The layers' steps add up, so a deep network takes smaller ones. See journal/muon-on-tiles.md. */
+    private String muonScale() {
+        return "sqrt(%d)".formatted(options.tile())
+                + (innerLayers > 1 ? " / pow(%d, 1e0 / 3)".formatted(innerLayers) : "");
     }
 
     /** Muon's direction, from Nesterov's momentum. Times the root of a tile's side, its elements are about as large as 1. */
@@ -172,10 +180,9 @@ record OptimizerSteps(Optimization options, AddedDefinitions added) {
     private void provisionalUpdate(TrainedTables tables, String family) {
         String gradient = family + "[$I]$X";
         String direction = orthogonalizes(tables)
-                ? "sqrt(%d) * %s"
+                ? "%s * %s"
                         .formatted(
-                                options.tile(),
-                                orthogonalized(provisionalMoment(tables, 1, 0.9, 0.1, gradient), gradient))
+                                muonScale(), orthogonalized(provisionalMoment(tables, 1, 0.9, 0.1, gradient), gradient))
                 : switch (options.optimizer()) {
                     case SGD -> byTurn(1, 0.5) + " * " + gradient;
                     case MOMENTUM -> provisionalMoment(tables, 1, 0.9, 1, gradient);

@@ -101,7 +101,7 @@ final class ReferenceNetwork {
                 && layer <= options.hidden().size()) {
             double[][] decayed = Run.combine(
                     gradient, state.get(slot), (slope, value) -> slope + optimization.weightDecay() * value);
-            updateByMuon(slot, decayed, rate, optimization.tile());
+            updateByMuon(slot, decayed, rate / Math.cbrt(options.hidden().size() - 1), optimization.tile());
             return;
         }
         for (int row = 0; row < gradient.length; row++) {
