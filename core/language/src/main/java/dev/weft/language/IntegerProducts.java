@@ -89,6 +89,13 @@ public final class IntegerProducts {
                         && Math.min(product.shape().cols(), terms(product, step.operators())) >= WIDE_LAYER_MIN);
     }
 
+    /** Whether some sum would be added on a grid, and so would have a narrower range than float32. */
+    public static boolean hasSumOnAGrid(Program program) {
+        return Precision.INT8.applyTo(program).step(program.steadyFrom()).operators().stream()
+                .anyMatch(operator -> operator instanceof Operator.Product product
+                        && product.summation().anyOrder());
+    }
+
     private boolean suitsIntegers(Operator.Product product) {
         Operator left = operators.get(product.left());
         if (!left.shape().batched()

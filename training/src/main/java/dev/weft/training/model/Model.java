@@ -90,12 +90,15 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     /**
      * This model with the precision that it gets unless its author names one. A program without MINIMIZE may count or solve exactly, so
      * it is never rounded unasked. Nor is a model of unscaled numbers: their mean would use up the few digits, and their sums may be
-     * too large to add exactly. See journal/int8-precision.md.
+     * too large to add exactly. So may the long sums of a program that chooses its own initial weights. See journal/int8-precision.md.
      */
     public Model withDefaultPrecision() {
         boolean scaled = options().standardize()
                 && (options().task() != Task.REGRESSION || options().standardizeLabel());
-        return scaled && options().optimization().isPresent() && IntegerProducts.hasWideLayer(program())
+        return scaled
+                        && options().optimization().isPresent()
+                        && IntegerProducts.hasWideLayer(program())
+                        && (options().network().isPresent() || !IntegerProducts.hasSumOnAGrid(program()))
                 ? withDefinition(definition.altered(Map.of("precision", "int8")))
                 : this;
     }

@@ -39,6 +39,8 @@ final class Int8Test {
         assertThat(create(WIDE, "")).contains("precision = 'int8'");
         assertThat(create("hidden = ARRAY[2000, 100]", "")).contains("precision = 'float32'");
         assertThat(create("seed = 1", OWN_NETWORK + " MINIMIZE cost[i] OVER w")).contains("precision = 'int8'");
+        assertThat(create("seed = 1", OWN_NETWORK.replace("530", "4200") + " MINIMIZE cost[i] OVER w"))
+                .contains("precision = 'float32'");
         assertThat(create("seed = 1", OWN_NETWORK + ", w[i:1...][l:1...3] AS (w[i-1][l] / 2) LOSS cost[i]"))
                 .contains("precision = 'float32'");
 
