@@ -48,3 +48,7 @@ The judge found each fault within about ten seconds, took the node back afterwar
 
 An `Absence` is a record in the catalog that names the process which is to stop. Any other process of that node is its return. Gateways count its time on their own monotonic clocks.
 The leaving node itself says when it has no job and no other gateway's task left, since no one gateway knows that.
+
+At first an absent leader handed over at once, like a sick one. A restart of six nodes in turn showed what that cost: its successor began at the last commit, and computed over 180 iterations again.
+So the leader now gives notice (`Succession`), its jobs come to rest at a commit, and then the lead passes. A commit alone would not do, since the jobs would train on meanwhile.
+The notice ends after a minute, or a job with a distant `commit_every` would keep all others at rest.

@@ -60,6 +60,11 @@ public interface ClusterNode extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** Tells when this gateway is about to pass the lead on. */
+    default Succession succession() {
+        return new Succession(clock());
+    }
+
     /** The handshake for links that other modules open themselves, such as the executor's. */
     default Handshake handshake() {
         return new Handshake(secret(), self().id());

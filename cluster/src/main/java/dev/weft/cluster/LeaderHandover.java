@@ -3,7 +3,9 @@ package dev.weft.cluster;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Duty;
+import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.SqlReadiness;
@@ -29,14 +31,16 @@ final class LeaderHandover implements AutoCloseable {
 
     private final RaftCatalog catalog;
     private final Membership membership;
+    private final Succession succession;
     private final BackgroundLoop loop;
     private Deadline nextTry = Deadline.after(Duration.ZERO);
     private int tries;
     private Deadline sqlDue = Deadline.after(SQL_PATIENCE);
 
-    LeaderHandover(RaftCatalog catalog, Membership membership) {
+    LeaderHandover(RaftCatalog catalog, Membership membership, Succession succession) {
         this.catalog = catalog;
         this.membership = membership;
+        this.succession = succession;
         loop = BackgroundLoop.start("leader-handover", () -> PERIOD, () -> {
             handOverIfNeeded();
             handOverIfWithoutSql();
@@ -51,10 +55,19 @@ final class LeaderHandover implements AutoCloseable {
         if (catalog.leadsThoughRemoved()) {
             // No node sends it heartbeats, so it cannot tell which of the others are alive.
             handOver(membership.members(), "it has been drained");
-        } else if (catalog.isLeader() && !canLead(membership.self())) {
-            handOver(
-                    membership.alive().stream().filter(this::canLead).toList(),
-                    membership.verdict(membership.self().id()).reason().orElse("it was unwell"));
+            return;
+        }
+        Verdict own = membership.verdict(membership.self().id());
+        List<Member> successors = catalog.isLeader() && !own.isFitFor(Duty.LEADING)
+                ? membership.alive().stream()
+                        .filter(member -> member.gateway() && canLead(member))
+                        .toList()
+                : List.of();
+        boolean urgent = !own.without(Ailment.AWAY).isFitFor(Duty.LEADING);
+        if (successors.isEmpty()) {
+            succession.callOff();
+        } else if (urgent || succession.prepare()) {
+            handOver(successors, own.reason().orElseThrow());
         }
     }
 

@@ -45,6 +45,7 @@ final class NetworkNode implements ClusterNode {
     private static final Duration ABSENCES_PERIOD = Duration.ofMillis(500);
     private static final Duration VOTES_PERIOD = Duration.ofSeconds(2);
 
+    private final Succession succession = new Succession(Clock.SYSTEM);
     private final NodeSettings settings;
     private final NodeLocation location;
     private final Closer parts = Closer.create();
@@ -99,7 +100,7 @@ final class NetworkNode implements ClusterNode {
             disk.reportTo(membership.observations());
             parts.register(new LinkMonitor(membership, rpc)::close);
             if (catalog instanceof RaftCatalog replicated) {
-                parts.register(new LeaderHandover(replicated, membership)::close);
+                parts.register(new LeaderHandover(replicated, membership, succession)::close);
                 parts.register(
                         BackgroundLoop.start("removal", () -> REMOVAL_PERIOD, membership::askAboutRemoval)::close);
                 parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
@@ -216,6 +217,11 @@ final class NetworkNode implements ClusterNode {
     @Override
     public Membership membership() {
         return membership;
+    }
+
+    @Override
+    public Succession succession() {
+        return succession;
     }
 
     @Override

@@ -45,6 +45,23 @@ final class SickAndAbsentNodesTest {
     }
 
     @Test
+    void anAbsentLeaderLetsItsJobsCommitBeforeItHandsOver() {
+        sql.execute("CREATE TABLE examples AS SELECT sin(n) x, n % 2 = 0 y FROM UNNEST(sequence(1, 300)) t(n)");
+        sql.execute("CREATE MODEL m WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM examples");
+        sql.execute("TRAIN MODEL m FOR INTERVAL '1' HOUR WITH (wait = false, nodes = 1)");
+        try {
+            Await.until(
+                    "the job trains", () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE iteration > 0") == 1);
+            CLUSTER.weft("away", address).orThrow();
+            assertThat(leader.log())
+                    .containsSubsequence("another gateway is to take the job over", "hands the lead to");
+        } finally {
+            sql.run("ANNOUNCE NODE '%s' BACK".formatted(address));
+            sql.execute("STOP TRAINING m");
+        }
+    }
+
+    @Test
     void aSecondGatewayMustWaitAndAnAbsenceCanLapseOrBeCancelled() {
         String other = CLUSTER.server((leader.index() + 2) % 3).getAuthority();
         sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(other));

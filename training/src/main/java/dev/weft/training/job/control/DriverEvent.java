@@ -16,6 +16,9 @@ public sealed interface DriverEvent {
      */
     record Tick(List<NodeProcessId> alive, Map<String, Verdict> verdicts) implements DriverEvent {}
 
+    /** Says whether another gateway is about to take the job over. Until it has, the job rests at a commit. */
+    record Handover(boolean near) implements DriverEvent {}
+
     /**
      * What the work that is not iterations, such as sampling or judging, was last seen to do.
      *

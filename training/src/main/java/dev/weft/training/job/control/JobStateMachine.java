@@ -41,6 +41,7 @@ public final class JobStateMachine {
     private Optional<String> setback;
     private long tickedAt;
     private boolean hasTrained;
+    private boolean handoverIsNear;
     private boolean samplingCancelled;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
@@ -85,6 +86,7 @@ public final class JobStateMachine {
         switch (event) {
             case DriverEvent.Tick tick -> tick(tick, now, commands);
             case DriverEvent.Watched work -> curfew.watch(work, now);
+            case DriverEvent.Handover(boolean near) -> handoverIsNear = near;
             case DriverEvent.StopRequested _ -> curfew.stop();
             case DriverEvent.LayoutOutdated(long number, var reason) -> {
                 if (phase instanceof Running(var attempt) && attempt.number() == number) {
@@ -193,6 +195,9 @@ public final class JobStateMachine {
     }
 
     private void run(Attempt attempt, long now, List<DriverCommand> commands) {
+        if (handoverIsNear) {
+            layoutOutdated = Optional.of("another gateway is to take the job over");
+        }
         if (layoutOutdated.isPresent()) {
             attempt.giveWay(roster::verdict, now);
         }
@@ -242,7 +247,7 @@ public final class JobStateMachine {
         if (curfew.hasBegun(now)) {
             windDown(now, commands);
         }
-        if (phase instanceof BackingOff && now >= until && roster.isKnown()) {
+        if (phase instanceof BackingOff && now >= until && roster.isKnown() && !handoverIsNear) {
             DriverCommand.Open open = roster.offer();
             phase = new Awaiting(open.trusted());
             commands.add(open);
@@ -276,6 +281,11 @@ public final class JobStateMachine {
         suspectInARow = 0;
         curfew.forgetWork();
         return finish;
+    }
+
+    /** Whether another driver could take over without computing an iteration again. */
+    public boolean isAtRest() {
+        return phase instanceof BackingOff || phase instanceof Ending;
     }
 
     public JobStatus status(long now) {

@@ -165,6 +165,10 @@ final class Driver implements AutoCloseable {
         return jobStateMachine.status(now());
     }
 
+    synchronized boolean isAtRest() {
+        return jobStateMachine.isAtRest();
+    }
+
     List<NodeProfile> profiles() {
         return latest.map(AttemptLayout::profiles).orElse(List.of());
     }

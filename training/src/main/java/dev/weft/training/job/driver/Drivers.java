@@ -178,15 +178,23 @@ public final class Drivers implements AutoCloseable {
             }
         });
         driveSearches(active);
-        if (active.isEmpty()) {
-            return;
+        boolean handoverIsNear = cluster.succession().isNear();
+        if (!active.isEmpty()) {
+            driveJobs(active, handoverIsNear);
         }
+        if (handoverIsNear && drivers.values().stream().allMatch(Driver::isAtRest)) {
+            cluster.succession().workIsSaved();
+        }
+    }
+
+    private void driveJobs(List<Job> active, boolean handoverIsNear) {
         DriverEvent tick = new DriverEvent.Tick(clusterPlanner.workers(), clusterPlanner.verdicts());
         for (Job job : active.stream().filter(each -> each.search().isEmpty()).toList()) {
             Driver driver = drivers.computeIfAbsent(job.id(), _ -> driverOf(job));
             if (job.stopping()) {
                 driver.handle(new DriverEvent.StopRequested());
             }
+            driver.handle(new DriverEvent.Handover(handoverIsNear));
             driver.handle(tick);
             driver.watchActivity();
         }

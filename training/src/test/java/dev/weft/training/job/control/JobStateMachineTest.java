@@ -407,6 +407,22 @@ final class JobStateMachineTest {
         assertThat(world.crew).isEqualTo(world.alive.subList(0, 2));
     }
 
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(longs = {300, 100_000})
+    void aJobRestsAtACommitWhileAHandoverIsNear(long millis) {
+        World world = new World(3, ENDLESS);
+        world.commitMillis = 2_000;
+        world.runFor(millis);
+        world.tell(new DriverEvent.Handover(true));
+        world.runFor(10_000);
+        assertThat(world.crew).isEmpty();
+        assertThat(world.committed()).isEqualTo(world.iteration);
+
+        world.tell(new DriverEvent.Handover(false));
+        world.runFor(100);
+        assertThat(world.crew).hasSize(3);
+    }
+
     @Test
     void noCommitIsWaitedForAtThePaceOfANodeThatKeepsPausing() {
         World world = new World(3, ENDLESS);
