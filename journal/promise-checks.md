@@ -296,3 +296,16 @@ These too were seen, and have no test:
 
 The suite passed on 57363067 in a fresh clone with an empty Maven cache, under that same load, in 34 minutes: 2,626 passed, and 27 were skipped for known bugs.
 All 162 reproductions ran once on 57fa3946, 13 at a time; only the last change to the rights to a source came later. 161 held, none was undecided, and [H4](bugs/restart-with-a-gateway-down-stops-the-catalog.md) is broken.
+
+## With sick nodes, and the only gateway's jury
+
+Someone who had written none of this checked the promises on eight shared cores, beside a second cluster, at a load of 45 to 170. Nodes had 1536 MB. Each seed was new and ran once.
+A node took up to 161 s to start, so **few faults fitted**, and the waits say little. The last run had the mends of [the jury](losses-without-a-fix.md#the-jury-on-real-processes), which neither checker reaches, since both have three gateways.
+
+| Run | Seed | Faults | Statements | Outcome | Longest wait for a commit, and for a read |
+|---|--:|---|--:|---|---|
+| The outside checker, 5 nodes, 300 s | 1080101 | 9: a cut, a pause and a deaf node at a commit, a cut link, an old disk, a long pause, the leader paused, 2 spells of resets | 2,308 | 27 held, and one had nothing to judge | 14.3 s, 7.9 s |
+| `weft faults --nodes 6 --seconds 400 --iterations 100 --storms 0.3`, with kinds of kills, old disks, cuts and sickness | 1080202 | 8: sick-reads 3, sick-link, kill-gateway, kill-leader, old-disk, cut-minority | 3,476 | All 22 kept | 18.7 s, **18.8 s**; 147 s with several faults at once |
+| `weft faults --nodes 6 --seconds 200 --iterations 50 --storms 0`, with the kinds that had not been drawn | 1080303 | 3: kill-all, sick-pauses, sick-syncs | 3,507 | All 22 kept | 8.8 s, 7.6 s; 116 s and 91 s after all were killed |
+
+The 147 s were at the killed gateway, while it started. The waits for a read under `sick-link` (12.8 s) and `sick-reads` (18.8 s) missed their target, and were not traced.
