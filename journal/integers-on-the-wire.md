@@ -50,3 +50,16 @@ We imitated the arithmetic in PyTorch, with its real grid: twelve layers of 1,02
 
 The sixth row would send about 12% fewer bytes, and so meet the target. We kept 0.1 all the same. These runs are short and far from their best loss, the next doubling costs a tenth of the steps, and the bytes would save
 only 2 to 3% of the time. No GPU was free to try it at a real width. The nested grids cost little as the network trained: after 400 steps a sum took 0.4 bits more, and its error was a quarter less.
+
+## At a width of 8,192
+
+This is Weft itself, with its grid: `weft bench learning --width 8192 --layers 3 --batch 256 --iterations 300 --check-every 30 --loss 0`, on two nodes. Each cell has the held-out loss in float32, and then in 8 bits.
+
+| | Seed | Step 60 | 120 | 180 | 240 | 300 |
+|---|--:|---|---|---|---|---|
+| Adam at 0.0002 | 391 | 2.166, 2.173 | 1.730, 1.761 | 1.180, 1.200 | 1.090, 1.058 | 0.973, 0.980 |
+| | 392 | 2.166, 2.165 | 1.863, 1.809 | 1.310, 1.263 | 1.083, 1.057 | 1.097, 1.039 |
+| | 393 | 2.171, 2.167 | 1.848, 1.858 | 1.266, 1.277 | 1.067, 1.081 | 0.989, 0.979 |
+| SGD at 0.05 | 391 | 2.341, 2.341 | 1.994, 2.004 | 1.889, 1.896 | 1.803, 1.801 | 1.591, 1.591 |
+
+Under Adam, 8 bits reached float32's loss of step 180 in 1.03, 0.97 and 1.01 times the steps. We stopped SGD after one seed, for want of cores.
