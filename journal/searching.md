@@ -40,3 +40,19 @@ One job and a search of twelve, in turn, each for a tenth of a pass over three m
 
 The trials together decode three times the rows of one job from the spool. That was not timed apart. On a table of 3,549 rows, all 48 trials were done after 24 s. Several were twins,
 since Muon is Adam on one hidden layer, so the optimizer of such a model is not varied.
+
+## When the search loses
+
+At first the best trial was committed with its options, and judged afterwards. On a published model with a loss of 0.441, a search of eight iterations left 0.637. That was withheld, but scoring without a tag was then refused, and the next job
+went on from the trial, to 0.626. Within `publish_margin` the worse trial would even have been published.
+
+| Option | Verdict |
+|---|---|
+| Commit nothing | Hours of a trial that lost narrowly would be gone, though its owner may want it for being smaller. Not built |
+| Restore in a second record | A fault or a backup between the two would keep the trial. Not built |
+| **Judge first, and commit the trial and the old weights after it in the record that ends the search** | The trial gets no margin, since it has learned nothing from the versions that it would replace |
+
+`STOP TRAINING` just after a worker was killed failed the search and deleted every trial, because adopting one asked for two holders that were up. A stop now takes the trial as it was committed.
+A leader whose best version is lost trains up to it again, if the budget is in rows. With an interval the search fails, and leaves the model as it was.
+
+Trials and widened models kept `'float32'` where a new model got `'int8'`. Guessing from the old width would have overruled someone who had asked for `'float32'`, so the definition records whether anyone did.

@@ -95,12 +95,16 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     public Model withDefaultPrecision() {
         boolean scaled = options().standardize()
                 && (options().task() != Task.REGRESSION || options().standardizeLabel());
-        return scaled
-                        && options().optimization().isPresent()
-                        && IntegerProducts.hasWideLayer(program())
-                        && (options().network().isPresent() || !IntegerProducts.hasSumOnAGrid(program()))
-                ? withDefinition(definition.altered(Map.of("precision", "int8")))
-                : this;
+        boolean suited = scaled
+                && options().optimization().isPresent()
+                && IntegerProducts.hasWideLayer(program())
+                && (options().network().isPresent() || !IntegerProducts.hasSumOnAGrid(program()));
+        return withDefinition(definition.withPrecisionByWidth(suited ? "int8" : "float32"));
+    }
+
+    /** This model, whose layers may have changed, with the precision that it would get if it were new. */
+    public Model withPrecisionForItsWidth() {
+        return definition.precisionByWidth() ? withDefaultPrecision() : this;
     }
 
     /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */

@@ -1,5 +1,6 @@
 package dev.weft.training.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
@@ -16,9 +17,15 @@ import java.util.Optional;
  * @param transform the select list that derives the model's columns from those of its query, in training and in scoring
  * @param evenTies whether all tables that tie for the maximum of a union get equal shares of its gradient. A model that is older
  *     than this rule goes on to share it out in pairs
+ * @param precisionByWidth whether nobody has named the precision, so that it is chosen again for other layers
  */
 public record ModelDefinition(
-        ModelOptions options, SourceQuery source, String program, Optional<String> transform, boolean evenTies) {
+        ModelOptions options,
+        SourceQuery source,
+        String program,
+        Optional<String> transform,
+        boolean evenTies,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean precisionByWidth) {
     private static final long ROWS_FOR_A_SECOND_LAYER = 10_000;
 
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
@@ -32,11 +39,11 @@ public record ModelDefinition(
         }
         ModelOptions checked = ModelOptions.from(given, ownProgram.isPresent());
         return new ModelDefinition(
-                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty(), true);
+                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty(), true, false);
     }
 
     public ModelDefinition transforming(Optional<String> selectList) {
-        return new ModelDefinition(options, source, program, selectList, evenTies);
+        return new ModelDefinition(options, source, program, selectList, evenTies, precisionByWidth);
     }
 
     /**
@@ -78,7 +85,12 @@ public record ModelDefinition(
                 || (altered.network().equals(options.network())
                         && altered.optimization().equals(options.optimization()));
         return new ModelDefinition(
-                altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform, evenTies);
+                altered,
+                source,
+                sameNetwork ? program : altered.expansion().orElseThrow(),
+                transform,
+                evenTies,
+                precisionByWidth && !changes.containsKey("precision"));
     }
 
     /** This definition with other options for its network or its optimizer, which the state of its versions may not suit. */
@@ -87,7 +99,18 @@ public record ModelDefinition(
             refuseOptimizerOptions(changes);
         }
         ModelOptions changed = options.with(changes);
-        return new ModelDefinition(changed, source, changed.expansion().orElse(program), transform, evenTies);
+        return new ModelDefinition(
+                changed,
+                source,
+                changed.expansion().orElse(program),
+                transform,
+                evenTies,
+                precisionByWidth && !changes.containsKey("precision"));
+    }
+
+    ModelDefinition withPrecisionByWidth(String precision) {
+        return new ModelDefinition(
+                options.altered(Map.of("precision", precision)), source, program, transform, evenTies, true);
     }
 
     /** Whether the two differ only in options that leave the shape and the meaning of the state as they are. */
@@ -101,7 +124,12 @@ public record ModelDefinition(
     /** The same model, as if it had been created with a text of its own that means the same as its program. */
     public ModelDefinition writtenAs(String text) {
         return new ModelDefinition(
-                options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text, transform, evenTies);
+                options.withoutNetwork(ProgramParser.hasMinimize(text)),
+                source,
+                text,
+                transform,
+                evenTies,
+                precisionByWidth);
     }
 
     private static void refuseOptimizerOptions(Map<String, Object> given) {
@@ -115,7 +143,7 @@ public record ModelDefinition(
 
     /** The same definition, whose query runs with another user's rights. */
     public ModelDefinition ownedBy(String user) {
-        return new ModelDefinition(options, source.runAs(user), program, transform, evenTies);
+        return new ModelDefinition(options, source.runAs(user), program, transform, evenTies, precisionByWidth);
     }
 
     /** The query that a job runs: the model's own, without the rows that a holdout's condition picks, and then transformed. */

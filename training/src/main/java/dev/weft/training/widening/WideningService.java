@@ -1,5 +1,6 @@
 package dev.weft.training.widening;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.language.Slot;
@@ -15,6 +16,8 @@ import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.VersionPart;
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -38,7 +41,14 @@ public final class WideningService implements AutoCloseable {
 
     public WideningService(ClusterNode cluster, Store store) {
         this.store = store;
-        cluster.rpc().handle(WRITE, order -> writer.submit(() -> write(order)).get());
+        cluster.rpc().handle(WRITE, order -> {
+            try {
+                return writer.submit(() -> write(order)).get();
+            } catch (ExecutionException e) {
+                Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+                throw e;
+            }
+        });
     }
 
     private Written write(Order order) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SearchTest {
@@ -92,17 +93,50 @@ final class SearchTest {
                         row(sql, "TRAIN MODEL alone FOR 5 ITERATIONS").get("fingerprint"));
     }
 
-    @Test
-    void aBestTrialThatIsWorseThanThePublishedVersionIsWithheld() {
-        assertThat(row(sql, "TRAIN MODEL sought TO VERSION 200")).containsEntry("published", true);
-        Map<String, Object> result =
-                row(sql, "TRAIN MODEL sought FOR 4 ITERATIONS SEARCH (hidden = ARRAY[ARRAY[2], ARRAY[3, 3]])");
-        assertThat(result).containsEntry("version", 201L).containsEntry("published", false);
-        assertThat((String) result.get("not_published_because")).contains("for version 200");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            publish_margin = 0.02            | true
+            publish_margin = 1000000         | true
+            keep_versions = 1, keep_jobs = 1 | false
+            """)
+    void aModelGoesOnFromItsOwnWeightsUnlessATrialBeatsThem(String options, boolean publish) {
+        sql.execute("ALTER MODEL sought SET (%s)".formatted(options));
+        Object trained = row(sql, "TRAIN MODEL sought TO VERSION 200 WITH (publish = %s)".formatted(publish))
+                .get("fingerprint");
+        sql.execute("ALTER MODEL sought SET (learning_rate = 0.02)");
+        Object definition = sql.value("SHOW CREATE MODEL sought");
 
-        sql.execute("ALTER MODEL sought RESTORE VERSION 'published'");
-        assertThat(sql.value("SHOW CREATE MODEL sought"))
-                .isEqualTo(sql.value("SHOW CREATE MODEL sought FOR VERSION AS OF 200"));
+        Map<String, Object> result = row(
+                sql,
+                "TRAIN MODEL sought FOR 20 ITERATIONS SEARCH (hidden = ARRAY[ARRAY[8], ARRAY[6, 6]]) WITH (publish = %s)"
+                        .formatted(publish));
+        assertThat(result).containsEntry("version", 201L).containsEntry("published", false);
+        assertThat((String) result.get("not_published_because")).contains("for version 200", "as version 202");
+        assertThat(sql.value("SELECT published_version FROM system.models WHERE model = 'sought'"))
+                .isEqualTo(publish ? 200L : null);
+        assertThat(row(sql, "SELECT * FROM sought.versions ORDER BY version DESC LIMIT 1"))
+                .containsEntry("restored_from", 200L)
+                .containsEntry("fingerprint", trained);
+        assertThat(sql.value("SHOW CREATE MODEL sought")).isEqualTo(definition);
+        assertThat(sql.value("SELECT count(prediction) FROM TABLE(predict(model => 'sought', input => TABLE(waves)))"))
+                .isEqualTo(5000L);
+        assertThat(row(sql, "TRAIN MODEL sought FOR 1 ITERATIONS")).containsEntry("version", 203L);
+    }
+
+    @Test
+    void thePrecisionFollowsTheWidthUntilSomeoneNamesIt() {
+        String precision = "SELECT options['precision'] FROM system.models WHERE model = 'sought'";
+        sql.execute("ALTER MODEL sought SET (hidden = ARRAY[512, 512])");
+        assertThat(sql.value(precision)).isEqualTo("int8");
+        sql.execute("ALTER MODEL sought SET (precision = 'float32')");
+        sql.execute("ALTER MODEL sought SET (hidden = ARRAY[640, 640])");
+        assertThat(sql.value(precision)).isEqualTo("float32");
+
+        Map.of("", "int8", ", precision = 'float32'", "float32").forEach((named, expected) -> {
+            create("sought", named);
+            sql.run("TRAIN MODEL sought FOR 1 ITERATIONS SEARCH (hidden = ARRAY[ARRAY[512, 512]])");
+            assertThat(sql.value(precision)).isEqualTo(expected);
+        });
     }
 
     @Test

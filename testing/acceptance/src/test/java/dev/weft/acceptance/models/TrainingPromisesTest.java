@@ -140,6 +140,21 @@ final class TrainingPromisesTest {
     }
 
     @Test
+    void aSearchThatIsStoppedBesideADeadNodeKeepsItsBestTrial() {
+        try {
+            create(sql, "halted", "holdout = 0.2, geometry = 'block = 32', validate_every = 10, patience = 100000");
+            sql.run("TRAIN MODEL halted FOR INTERVAL '1' HOUR SEARCH WITH (trials = 1, nodes = 8, wait = false)");
+            String best = "SELECT fingerprint FROM system.trials WHERE model = 'halted'";
+            Await.until("the trial to be scored", () -> sql.value(best) != null);
+            cluster.node(5).kill();
+            sql.run("STOP TRAINING halted");
+            assertThat(sql.column("SELECT fingerprint FROM halted.versions")).containsExactly(sql.value(best));
+        } finally {
+            heal();
+        }
+    }
+
+    @Test
     void aWorkerKilledAnotherPausedAndTheLeaderKilled() {
         int leader = leader();
         try (Sql client = cluster.connect((leader + 1) % cluster.gateways())) {

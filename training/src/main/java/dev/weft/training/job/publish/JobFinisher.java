@@ -15,6 +15,7 @@ import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Searches;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
@@ -30,6 +31,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Records the end of a job, whose result is published only if it can be read. If the model has a holdout, it first restores the best version after an early stop, and
@@ -85,7 +87,12 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             }
             HoldoutVerdict verdict = loss.isPresent()
                     ? new HoldoutVerdict(Optional.empty(), loss)
-                    : new Review(pin.snapshot(), job, open.lease()).verdict();
+                    : new Review(
+                                    pin.snapshot(),
+                                    job,
+                                    Versions.latest(pin.snapshot(), model).orElseThrow(),
+                                    open.lease())
+                            .verdict();
             Snapshot now = cluster.catalog().snapshot();
             if (!Versions.latest(now, model).equals(Versions.latest(pin.snapshot(), model))
                     || !Tags.of(now, model)
@@ -100,6 +107,53 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             }
             return commit(Jobs.end(transaction, run, error, verdict, Instant.now()));
         }
+    }
+
+    /**
+     * Ends a search. Its best trial is judged before it is committed, so that no fault leaves a trained model to go on from worse weights.
+     *
+     * @param pin at which the search has no more trials to run
+     * @param best the leading trial's best version
+     */
+    public Outcome finishSearch(PinnedSnapshot pin, Job search, Version best) {
+        Snapshot snapshot = pin.snapshot();
+        Optional<String> loss = DamageProbe.whatIsLost(best, store);
+        if (loss.isPresent()) {
+            return mayComputeAgain(search)
+                    ? Outcome.RESULT_LOST
+                    : finishUnjudged(
+                            new RunId(search.id(), search.attempt()), loss.map("The best trial is lost. "::concat));
+        }
+        Job job = Searches.decided(search);
+        Model model = job.recipe().orElseThrow().model();
+        var content = new SharedContent(store);
+        // The trial committed these files with two copies. A stop cannot wait for a repair, and must not throw them
+        // away.
+        if (!search.stopping()) {
+            content.requireTwoCopies(best);
+        }
+        try (OpenLease open = store.openLease("the best trial of model " + model.name())) {
+            Version adopted = content.adopted(snapshot, model, best, job.id(), open.lease());
+            Optional<Version> own = Versions.latest(snapshot, model)
+                    .map(_ -> Versions.get(snapshot, model, VersionSelector.LATEST))
+                    .filter(this::isTrainedAndWhole);
+            HoldoutVerdict verdict = new Review(snapshot, job, adopted, open.lease()).verdictOnTrial(own);
+            Optional<Version> undoing = own.filter(_ -> Searches.isObjectedTo(snapshot, job, verdict))
+                    .map(version -> content.restoredAfter(
+                            adopted.number(),
+                            snapshot,
+                            Versions.definedFor(snapshot, model, version),
+                            version,
+                            job.id(),
+                            open.lease()));
+            cluster.membership().probeMajority(snapshot);
+            Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(snapshot)));
+            return commit(Searches.end(transaction, job, verdict, undoing, Instant.now()));
+        }
+    }
+
+    private boolean isTrainedAndWhole(Version version) {
+        return !version.isUntrained() && DamageProbe.whatIsLost(version, store).isEmpty();
     }
 
     private Optional<String> whatIsLostOfResult(Snapshot snapshot, Job job) {
@@ -141,12 +195,12 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         private final Version latest;
         private final Lease lease;
 
-        Review(Snapshot snapshot, Job job, Lease lease) {
+        Review(Snapshot snapshot, Job job, Version latest, Lease lease) {
             this.snapshot = snapshot;
             this.job = job;
             this.recipe = job.recipe().orElseThrow();
             this.model = recipe.model();
-            this.latest = Versions.latest(snapshot, model).orElseThrow();
+            this.latest = latest;
             this.lease = lease;
         }
 
@@ -158,9 +212,39 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 String reason = "Training stopped early, but cannot go back to its best version. " + e.getMessage();
                 return new HoldoutVerdict(Optional.empty(), Optional.of(reason));
             }
-            if (!job.hasMade(result)) {
-                return HoldoutVerdict.NONE;
+            return job.hasMade(result) ? verdictOn(result) : HoldoutVerdict.NONE;
+        }
+
+        /** A trial has learned nothing from the model's own versions, so it gets no margin: it must beat the latest and the published one. */
+        HoldoutVerdict verdictOnTrial(Optional<Version> own) {
+            HoldoutVerdict verdict = verdictOn(latest);
+            if (verdict.objection().isPresent()) {
+                return verdict;
             }
+            Version result = verdict.result().orElseThrow();
+            FileRef tonight = result.heldOut().orElseThrow().rows();
+            Optional<Version> published =
+                    Versions.published(snapshot, model).filter(JobFinisher.this::isTrainedAndWhole);
+            for (Version rival :
+                    Stream.concat(own.stream(), published.stream()).distinct().toList()) {
+                float loss = lossTonight(result, tonight);
+                float toBeat = lossTonight(rival, tonight);
+                if (loss >= toBeat) {
+                    return withheld(
+                            result,
+                            String.format(
+                                    Locale.ROOT,
+                                    "The best trial, version %d, has a held-out loss of %.4g against %.4g for version %d; search for longer, or RESTORE VERSION %1$d to take it all the same",
+                                    result.number(),
+                                    loss,
+                                    toBeat,
+                                    rival.number()));
+                }
+            }
+            return verdict;
+        }
+
+        private HoldoutVerdict verdictOn(Version result) {
             try {
                 Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> job.hasMade(latest));
                 FileRef tonight = validator.heldOutRows(recipe, drawn, lease);
@@ -242,10 +326,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                         "The published version, %d, is lost, so there is nothing to compare with"
                                 .formatted(published.number()));
             }
-            Function<Version, Float> onTonights =
-                    version -> scansAllRows() ? lossOfAllRows(recipe, version) : loss(version, tonight);
-            float loss = onTonights.apply(result);
-            float publishedLoss = onTonights.apply(published);
+            float loss = lossTonight(result, tonight);
+            float publishedLoss = lossTonight(published, tonight);
             float decline = published.standing().declineAfter(publishedLoss, loss);
             return compare(result, loss, published, publishedLoss, "tonight's held-out rows")
                     .or(() -> compareOnEarlierRows(result, published))
@@ -272,6 +354,10 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     published,
                     onEarlier.apply(published),
                     "the held-out rows kept with the published version");
+        }
+
+        private float lossTonight(Version version, FileRef tonight) {
+            return scansAllRows() ? lossOfAllRows(recipe, version) : loss(version, tonight);
         }
 
         private boolean scansAllRows() {

@@ -35,7 +35,11 @@ public record SharedContent(Store store) {
      * there the content keeps its place in the step, and a number may be passed over.
      */
     static long numberOfRestored(Snapshot snapshot, Model model, Version original) {
-        long next = Versions.latestNumber(snapshot, model) + 1;
+        return numberAfter(Versions.latestNumber(snapshot, model), model, original);
+    }
+
+    private static long numberAfter(long parent, Model model, Version original) {
+        long next = parent + 1;
         boolean inHalves =
                 model.options().optimization().filter(Optimization::provisional).isPresent();
         return inHalves ? next + Math.floorMod(original.number() - next, 2) : next;
@@ -47,8 +51,13 @@ public record SharedContent(Store store) {
      * @param model as it was defined for the older version
      */
     Version restored(Snapshot snapshot, Model model, Version original, long job, Lease lease) {
+        return restoredAfter(Versions.latestNumber(snapshot, model), snapshot, model, original, job, lease);
+    }
+
+    /** The same, to follow a version that is committed along with it. */
+    Version restoredAfter(long parent, Snapshot snapshot, Model model, Version original, long job, Lease lease) {
         requireTwoCopies(original);
-        long number = numberOfRestored(snapshot, model, original);
+        long number = numberAfter(parent, model, original);
         VersionManifest content = VersionManifest.read(store, original.manifest());
         requireFitFor(number, model, original, content);
         return recorded(
@@ -85,12 +94,11 @@ public record SharedContent(Store store) {
 
     /**
      * The next version of a model, with the content of a trial's. It keeps its number unless the model is beyond that, so that
-     * training goes on from it as it would have in the trial.
+     * training goes on from it as it would have in the trial. The caller sees to its copies.
      *
      * @param model with the trial's options
      */
     public Version adopted(Snapshot snapshot, Model model, Version best, long job, Lease lease) {
-        requireTwoCopies(best);
         long number = Math.max(best.number(), numberOfRestored(snapshot, model, best));
         VersionManifest content = VersionManifest.read(store, best.manifest());
         requireFitFor(number, model, best, content);

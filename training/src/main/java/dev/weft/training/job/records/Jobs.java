@@ -218,8 +218,18 @@ public final class Jobs {
      */
     public static Transaction end(
             Transaction.Builder transaction, RunId run, Optional<String> error, HoldoutVerdict verdict, Instant now) {
+        return end(transaction, current(transaction.snapshot(), run), error, verdict, Optional.empty(), now);
+    }
+
+    /** @param undoing follows a result that is objected to, and restores the version that was the latest before it */
+    static Transaction end(
+            Transaction.Builder transaction,
+            Job job,
+            Optional<String> error,
+            HoldoutVerdict verdict,
+            Optional<Version> undoing,
+            Instant now) {
         Snapshot snapshot = transaction.snapshot();
-        Job job = current(snapshot, run);
         TrainingRecipe recipe = job.recipe().orElseThrow();
         VersionEdit edit = new VersionEdit(transaction.requireUnchanged(key(job.id())), recipe.model());
         Optional<Version> latest = Versions.latest(snapshot, recipe.model());
@@ -231,7 +241,7 @@ public final class Jobs {
                                 .map(counts -> standing.withUnlabelledShare(counts.shareOf(counts.unlabelled())))
                                 .orElse(standing)));
         result.ifPresent(version -> {
-            long parent = latest.orElseThrow().number();
+            long parent = Versions.latestNumber(snapshot, recipe.model());
             if (version.number() > parent) {
                 edit.append(recipe.following(parent), version.asOf(now));
             } else {
@@ -242,6 +252,15 @@ public final class Jobs {
                 .or(verdict::objection);
         if (objection.isEmpty()) {
             edit.publish(result.orElseThrow().number());
+        } else if (undoing.isPresent()) {
+            TrainingRecipe before = Versions.recipeOf(snapshot, recipe.model(), latest.orElseThrow());
+            edit.append(
+                    before.following(result.orElseThrow().number()),
+                    undoing.get().asOf(now));
+            objection = verdict.objection()
+                    .or(() -> Objections.toSourceOf(job, Versions.published(snapshot, recipe.model())))
+                    .map(reason -> "%s. The model keeps its options, and its weights as version %d"
+                            .formatted(reason, undoing.get().number()));
         } else if (job.isMeantToPublish()) {
             result.ifPresent(version -> edit.withhold(version.number()));
         }

@@ -31,6 +31,10 @@ final class Objections {
         if (job.terms().unpublished()) {
             return Optional.of("The job was started with publish = false");
         }
+        return toSourceOf(job, published);
+    }
+
+    static Optional<String> toSourceOf(Job job, Optional<Version> published) {
         Model model = job.recipe().orElseThrow().model();
         return job.counts().flatMap(counts -> toSkippedRows(counts, model, published));
     }

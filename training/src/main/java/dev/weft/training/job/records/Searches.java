@@ -15,7 +15,6 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
-import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,7 +46,8 @@ public final class Searches {
 
     /** The model as it would be if it had been created with a trial's options. */
     public static Model withOptionsOf(Model model, Trial trial) {
-        return model.withDefinition(model.definition().reshaped(trial.options()));
+        return model.withDefinition(model.definition().reshaped(trial.options()))
+                .withPrecisionForItsWidth();
     }
 
     /** The searched model, under the id by which a trial's versions are kept. */
@@ -164,7 +164,7 @@ public final class Searches {
                 batchSize,
                 start,
                 rowsOf(job).stream()
-                        .map(rows -> Math.ceilDiv(search.rowsOfRound(rows), batchSize))
+                        .map(rows -> trial.repeatsUpTo().orElse(Math.ceilDiv(search.rowsOfRound(rows), batchSize)))
                         .findFirst(),
                 search.turn()
                         .map(turn -> Comparators.max(
@@ -209,9 +209,10 @@ public final class Searches {
         for (Job ended : jobs.stream().filter(other -> !other.isActive()).toList()) {
             Job.Ending ending = ended.ending().orElseThrow();
             Trial trial = search.trials().get(ended.trial().orElseThrow().number() - 1);
-            trial = trial.measuredBy(versionsOf(snapshot, job, trial));
             boolean done = search.entrants() == 1
+                    || trial.repeatsUpTo().isPresent()
                     || ending.version().filter(Version::stoppedEarly).isPresent();
+            trial = trial.measuredBy(versionsOf(snapshot, job, trial));
             search = search.with(
                     ending.error().map(trial::failed).orElse(trial.in(done ? State.FINISHED : State.WAITING)));
             change.delete(Jobs.key(ended.id()));
@@ -224,20 +225,48 @@ public final class Searches {
         return rewrite(change, counted, search).build();
     }
 
-    /**
-     * Commits the leader's best version as the model's next, and gives the model its options. The job then ends as any other does.
-     * The caller must have heard from a majority of this snapshot's members since the version's manifest was synced.
-     */
-    public static Transaction.Builder commitBest(Snapshot snapshot, Job job, Version version) {
-        checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
+    /** Has the leader compute its best version again, whose files are lost. */
+    public static Transaction repeatLeader(Snapshot snapshot, Job job) {
+        Search search = job.search().orElseThrow();
+        Trial leader = search.leader().orElseThrow();
+        Transaction.Builder change = Transaction.on(snapshot);
+        Versions.deleteAll(change, keeperOf(job, leader));
+        return rewrite(change, job, search.with(leader.repeating())).build();
+    }
+
+    /** The search as it is to end: its leader is the best trial, and its recipe has that trial's options. */
+    public static Job decided(Job job) {
         Search search = job.search().orElseThrow();
         Trial best = search.leader().orElseThrow();
-        Model model = withOptionsOf(job.recipe().orElseThrow().model(), best);
-        TrainingRecipe recipe = job.recipe().orElseThrow().withModel(model);
-        Transaction.Builder change =
-                Transaction.on(snapshot).requireUnchanged(Jobs.key(job.id())).requireUnchangedUnder(Member.PREFIX);
-        Models.put(new VersionEdit(change, model).append(recipe, version).apply(), model);
-        return Jobs.put(change, job.searching(search.with(best.in(State.BEST)), recipe));
+        TrainingRecipe recipe = job.recipe().orElseThrow();
+        return job.searching(search.with(best.in(State.BEST)), recipe.withModel(withOptionsOf(recipe.model(), best)));
+    }
+
+    /** Whether anything speaks against the best trial, other than a wish not to publish. */
+    public static boolean isObjectedTo(Snapshot snapshot, Job decided, HoldoutVerdict verdict) {
+        Optional<Version> published =
+                Versions.published(snapshot, decided.recipe().orElseThrow().model());
+        return verdict.objection()
+                .or(() -> Objections.toSourceOf(decided, published))
+                .isPresent();
+    }
+
+    /**
+     * Ends a search with one record, which commits the best trial as the model's next version and gives the model its options.
+     * The caller must have heard from a majority of this snapshot's members since the new versions' manifests were synced.
+     *
+     * @param undoing present if the model is to keep its options, and go on from this copy of the version that it had
+     */
+    public static Transaction end(
+            Transaction.Builder change, Job decided, HoldoutVerdict verdict, Optional<Version> undoing, Instant now) {
+        checkState(
+                Stream.concat(verdict.result().stream(), undoing.stream())
+                        .allMatch(version -> version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN),
+                "a file of the version has only one copy");
+        if (undoing.isEmpty()) {
+            Models.put(change, decided.recipe().orElseThrow().model());
+        }
+        return Jobs.end(change.requireUnchangedUnder(Member.PREFIX), decided, Optional.empty(), verdict, undoing, now);
     }
 
     /** Deletes all that a search's trials have, as it ends. Without their records, their jobs can commit nothing more. */

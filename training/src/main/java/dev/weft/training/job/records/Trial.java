@@ -65,6 +65,16 @@ public record Trial(
         return new Trial(number, options, next, iterations, best, error);
     }
 
+    /** This trial, which is to train from its initial weights up to its best version once more. */
+    Trial repeating() {
+        return new Trial(number, options, State.RUNNING, 0, best, error);
+    }
+
+    /** The version that it is computing again, if any. */
+    Optional<Long> repeatsUpTo() {
+        return best.filter(_ -> iterations == 0).map(Score::version);
+    }
+
     Trial failed(String reason) {
         return new Trial(
                 number,

@@ -17,7 +17,6 @@ import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
-import dev.weft.training.job.publish.SharedContent;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
@@ -168,9 +167,7 @@ public final class SearchDriver implements AutoCloseable {
             case PASSING -> stopping && ++failures >= Diagnosis.RECURRENCES_MAX;
         };
         if (hopeless) {
-            boolean committed =
-                    recorded().flatMap(Job::search).flatMap(Search::winner).isPresent();
-            finisher().finishUnjudged(run, committed ? Optional.empty() : trouble);
+            finisher().finishUnjudged(run, trouble);
         }
     }
 
@@ -179,13 +176,6 @@ public final class SearchDriver implements AutoCloseable {
         Snapshot snapshot = cluster.catalog().latest();
         Job job = Jobs.current(snapshot, run);
         Search search = job.search().orElseThrow();
-        if (search.winner().isPresent()) {
-            // No iteration of the model made the version, so it could not be computed again.
-            if (finisher().finish(run, Optional.empty()) == JobFinisher.Outcome.RESULT_LOST) {
-                finisher().finishUnjudged(run, Optional.empty());
-            }
-            return false;
-        }
         if (search.heldOut().isEmpty()) {
             scan(job);
             return false;
@@ -293,14 +283,8 @@ public final class SearchDriver implements AutoCloseable {
                 .filter(version -> version.number() == best.best().orElseThrow().version())
                 .findFirst()
                 .orElseThrow();
-        Model model = Searches.withOptionsOf(job.recipe().orElseThrow().model(), best);
-        try (OpenLease open = store.openLease("the best trial of model " + model.name())) {
-            Version version = new SharedContent(store).adopted(snapshot, model, ofTheTrial, job.id(), open.lease());
-            cluster.membership().probeMajority(snapshot);
-            cluster.catalog()
-                    .commit(open.lease()
-                            .guardAndEnd(pin.guard(Searches.commitBest(snapshot, job, version.asOf(Instant.now()))))
-                            .build());
+        if (finisher().finishSearch(pin, job, ofTheTrial) == JobFinisher.Outcome.RESULT_LOST) {
+            cluster.catalog().commit(Searches.repeatLeader(snapshot, job));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.weft.training.job.search;
 
 import com.google.common.math.LongMath;
 import dev.weft.training.job.records.Search;
-import dev.weft.training.job.records.Searches;
 import dev.weft.training.job.records.Trial;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -42,7 +41,7 @@ public final class SearchSpace {
     public static List<Trial> trials(Model model, Map<String, Object> given, Optional<Integer> count, boolean timed) {
         if (model.options().validation().isEmpty()) {
             throw ModelException.invalid(
-                    "A search compares its trials on held-out rows, and model '%s' has none; create it with holdout = 0.1",
+                    "A search compares its trials on held-out rows, and model '%s' has none; they cannot be added, so create a model with holdout = 0.1 among its options, and search that",
                     model.name());
         }
         SortedMap<String, List<?>> space = given.isEmpty() ? around(model.options()) : checked(given);
@@ -53,7 +52,7 @@ public final class SearchSpace {
         for (Map<String, Object> options : points) {
             boolean reserve = count.isEmpty() && trials.size() >= Search.PLACES;
             trials.add(Trial.of(trials.size() + 1, options, reserve ? Trial.State.RESERVE : Trial.State.WAITING));
-            var _ = Searches.withOptionsOf(model, trials.getLast());
+            var _ = model.definition().reshaped(options);
         }
         return trials;
     }

@@ -57,11 +57,27 @@ final class SearchesTest {
                         Collections.nCopies(12, 10L), Collections.nCopies(4, 20L), List.of(40L, 40L), List.of(80L));
         assertThat(now().scan("version/")).allMatch(entry -> entry.key().contains("/12/"));
 
-        apply(Searches.commitBest(now(), search(), version(80, 0)).build());
-        apply(Jobs.end(now(), new RunId(search().id(), 0), Optional.empty(), time));
+        var verdict = new HoldoutVerdict(Optional.of(version(80, 0)), Optional.empty());
+        apply(Searches.end(Transaction.on(now()), Searches.decided(search()), verdict, Optional.empty(), time));
         assertThat(Models.get(now(), "m").options().values()).containsEntry("hidden", List.of(12L));
         assertThat(Tags.of(now(), MODEL).published()).contains(80L);
         assertNoTrialIsLeft();
+    }
+
+    @Test
+    void aLeaderWhoseBestVersionIsLostTrainsUpToItAgain() {
+        begin(new TrainRequest.Iterations(80), 1, 0);
+        finish(settle().getFirst(), 30);
+        assertThat(settle()).isEmpty();
+        Optional<Search> finished = search().search();
+
+        apply(Searches.repeatLeader(now(), search()));
+        Job again = settle().getFirst();
+        assertThat(again.terms().startVersion()).isEqualTo(-1);
+        assertThat(again.terms().target()).hasValue(30);
+        finish(again, 30);
+        assertThat(settle()).isEmpty();
+        assertThat(search().search()).isEqualTo(finished);
     }
 
     @Test

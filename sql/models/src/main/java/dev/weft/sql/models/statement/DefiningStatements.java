@@ -384,7 +384,7 @@ final class DefiningStatements {
         Model reshaped = model.withDefinition(definition.reshaped(Maps.filterKeys(changes, "hidden"::equals)));
         Model altered = hiddenOf(reshaped).equals(hiddenOf(model)) ? model.withDefinition(definition) : reshaped;
         bind(altered, Optional.empty());
-        return altered;
+        return altered.withPrecisionForItsWidth();
     }
 
     private static Optional<List<Integer>> hiddenOf(Model model) {
