@@ -16,7 +16,7 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
     cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
-    acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
+    SickAndAbsentNodesTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
     MillionFilesTest MountedDiskTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
@@ -25,7 +25,7 @@ slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureT
     DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest StoreSimulationTest TrainingSimulationTest StoreNodeTest FullHeapExitTest
     UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
     EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
-    GradientTest CuttersTest FramesTest)
+    GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
 install_tools_for() {
