@@ -64,3 +64,5 @@ Four builds ran `desk` side by side for 35 s on an EPYC with 32 virtual cores, a
 
 So 8 bits give 1.58 to 1.83 times float32. We had blamed safepoints for float32's loss since ad0d0f4c. They cost about 1% of the arithmetic, and 1 to 13% of the rate in these noisy runs, and they stay, since without them one function can freeze a node.
 Most of the loss is in the links and the slowest node, and its cause is not known.
+
+The library's allowance first came out of the training budget. `TrainingPromisesTest` then showed a model that 19a2af73 trains being refused, in float32 too. It now comes out of scoring's cache.

@@ -27,14 +27,17 @@ record NodeResources(int threads, long memoryBytes, long heapBytes) {
         }
     }
 
-    /** The memory for the weights that {@code predict} caches. */
+    /** The memory for the weights that {@code predict} caches. It makes room for oneDNN, since a smaller cache refuses no model. */
     long scoringBytes() {
-        return memoryBytes / 32;
+        return memoryBytes / 32 - libraryBytes();
+    }
+
+    private long libraryBytes() {
+        return Math.min(LIBRARY_BYTES_MAX, memoryBytes / 96);
     }
 
     /** The most that model blocks, activations and batches may take. */
     long trainingBytes() {
-        long libraryBytes = Math.min(LIBRARY_BYTES_MAX, memoryBytes / 96);
-        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - libraryBytes - scoringBytes());
+        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - libraryBytes() - scoringBytes());
     }
 }
