@@ -8,3 +8,36 @@ One machine cannot answer these, since a byte between its processes costs a fort
 2. On `quarter`, do the bits outlive a kill, and does the job get past a sick node within 30 s?
 
 The smallest cluster that answers them is 13 machines of eight cores for the workers, and one for three dedicated gateways.
+
+## Speed
+
+Each run trained for four minutes on a fresh cluster and table, new and old in turn, with the seeds 3911 to 3913. `rack` had 14 machines of its own. All were Zen 5. The new build, 785a5d5, was a draft of
+"Compare links by their whole time". Nodes that share a machine have cheap links between them, which flatters both builds beside the earlier runs. Each peak was measured on one machine, and multiplied.
+
+| Samples a second, whole statement | 19a2af73, mixed | int8 | Times | Target |
+|---|---|---|---|---|
+| `quarter` | 900, 854, 872 | 1,944, 1,957, 1,832 | 2.16, 2.29, 2.10 | 2.1: met, the last only just |
+| `rack`, four cores a node | 4,086, 3,958, 3,578 | 7,047, 7,215, 7,146 | 1.72, 1.82, 2.00 | 2.1: **missed** |
+| `quarter` on Zen 3, for 150 s, an earlier draft | 455 | 692 | 1.52 | None |
+
+| Seconds of the second run's iteration | Arithmetic | Links | Slowest node | Round trip |
+|---|---|---|---|---|
+| `quarter`, old and new | 5.56, 1.84 | 1.27, 0.79 | 1.64, 0.89 | 0.13, 0.29 |
+| `rack` | 1.30, 0.49 | 0.29, 0.21 | 0.35, 0.19 | 0.06, 0.17 |
+
+On `rack`, arithmetic gained only 2.6 times and links 1.35, and the round trip is no longer hidden. We have not traced those. `full` and `thousand` have only been [simulated](sums-in-any-order.md).
+
+`desk` is compared with 19a2af73 in float32, also in turn:
+
+| | 19a2af73 | int8 | Times | Target |
+|---|---|---|---|---|
+| Zen 5, for 60 s, beside other work | 3,076, 2,790, 3,073 | 7,869, 6,015, 6,198 | 2.56, 2.16, 2.02 | 2.5: **missed** in two of three |
+| The same against DDP in bfloat16 | 4,371, 4,575, 3,827 | | 1.80, 1.31, 1.62 | 1.6: missed in one |
+| Zen 3, for 120 s, alone | 1,846, 1,830, 2,119 | 3,147, 3,367, 3,290 | 1.70, 1.84, 1.55 | 1.7: missed in one |
+
+## A sick node
+
+`quarter` ran with a 101st node, beside 300 analysts and appends. That node then paused for 3 s of every 4. It was found and left out, no answer was wrong, and no kind of query's p99 grew by more than 1.46 times.
+**But training fell to a third, because the judge blamed thirteen healthy links in three minutes,** and the job opened at least nine attempts. No run on one machine had shown that.
+The probe took eight round trips off a megabyte's time, but only where a round trip was over 1 ms. So most nodes reported 0.0 ms, and any other stood out. Links are now compared by their whole time, at six times and not four,
+and distance only excuses a node.

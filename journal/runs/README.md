@@ -102,6 +102,28 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-05 04:31:51](20270105T043151-quarter-93ebad7.json) | 93ebad7 | float32 | 251 | 457 | 28.9% |  | 482 | 30.5% |  |  |  |  | 23.18 |  |
 | [2027-01-05 04:37:42](20270105T043742-quarter-f81ab47.json) | f81ab47 | mixed | 244 | 603 | 38.0% |  | 648 | 40.8% | 6.26 | 3.02 | 2.58 | 0.74 | 10.01 |  |
 
+## `quarter` on 13 machines of eight Zen 5 EPYC cores
+
+| Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [2027-01-08 18:01:59](20270108T180159-quarter-785a5d5.json) | 785a5d5 | int8 | 244 | 1,944 | 109.7% |  | 2,086 | 117.7% | 1.86 | 0.83 | 0.91 | 0.32 | 6.72 | `--precision=int8 --seed=3911 --seconds=240 --peak=15950` |
+| [2027-01-08 18:07:53](20270108T180753-quarter-19a2af7.json) | 19a2af7 | mixed | 246 | 900 | 50.8% |  | 951 | 53.7% | 5.52 | 1.26 | 1.70 | 0.12 | 10.02 | `--precision=mixed --seed=3911 --seconds=240 --peak=15950` |
+| [2027-01-08 18:13:58](20270108T181358-quarter-785a5d5.json) | 785a5d5 | int8 | 243 | 1,957 | 110.4% |  | 2,149 | 121.3% | 1.84 | 0.79 | 0.89 | 0.29 | 6.81 | `--precision=int8 --seed=3912 --seconds=240 --peak=15950` |
+| [2027-01-08 18:20:08](20270108T182008-quarter-19a2af7.json) | 19a2af7 | mixed | 249 | 854 | 48.2% |  | 953 | 53.8% | 5.56 | 1.27 | 1.64 | 0.13 | 9.96 | `--precision=mixed --seed=3912 --seconds=240 --peak=15950` |
+| [2027-01-08 18:26:15](20270108T182615-quarter-785a5d5.json) | 785a5d5 | int8 | 246 | 1,832 | 103.4% |  | 2,133 | 120.4% | 1.80 | 0.79 | 0.90 | 0.36 | 7.13 | `--precision=int8 --seed=3913 --seconds=240 --peak=15950` |
+| [2027-01-08 18:32:13](20270108T183213-quarter-19a2af7.json) | 19a2af7 | mixed | 244 | 872 | 49.2% |  | 977 | 55.1% | 5.44 | 1.19 | 1.60 | 0.18 | 9.97 | `--precision=mixed --seed=3913 --seconds=240 --peak=15950` |
+
+## `rack` on 13 machines of eight Zen 5 EPYC cores
+
+| Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [2027-01-08 18:01:40](20270108T180140-rack-785a5d5.json) | 785a5d5 | int8 | 243 | 7,047 | 97.5% |  | 7,722 | 106.8% | 0.50 | 0.21 | 0.17 | 0.20 | 1.45 | `--precision=int8 --seed=3911 --seconds=240 --peak=16270` |
+| [2027-01-08 18:07:27](20270108T180727-rack-19a2af7.json) | 19a2af7 | mixed | 243 | 4,086 | 56.5% |  | 4,315 | 59.7% | 1.29 | 0.27 | 0.27 | 0.06 | 2.26 | `--precision=mixed --seed=3911 --seconds=240 --peak=16270` |
+| [2027-01-08 18:13:34](20270108T181334-rack-785a5d5.json) | 785a5d5 | int8 | 242 | 7,215 | 99.8% |  | 7,970 | 110.2% | 0.49 | 0.21 | 0.19 | 0.17 | 1.49 | `--precision=int8 --seed=3912 --seconds=240 --peak=16270` |
+| [2027-01-08 18:19:44](20270108T181944-rack-19a2af7.json) | 19a2af7 | mixed | 242 | 3,958 | 54.7% |  | 4,093 | 56.6% | 1.30 | 0.29 | 0.35 | 0.06 | 2.22 | `--precision=mixed --seed=3912 --seconds=240 --peak=16270` |
+| [2027-01-08 18:25:47](20270108T182547-rack-785a5d5.json) | 785a5d5 | int8 | 242 | 7,146 | 98.8% |  | 7,616 | 105.3% | 0.51 | 0.22 | 0.19 | 0.19 | 1.44 | `--precision=int8 --seed=3913 --seconds=240 --peak=16270` |
+| [2027-01-08 18:31:48](20270108T183148-rack-19a2af7.json) | 19a2af7 | mixed | 243 | 3,578 | 49.5% |  | 3,755 | 51.9% | 1.29 | 0.29 | 0.38 | 0.23 | 2.24 | `--precision=mixed --seed=3913 --seconds=240 --peak=16270` |
+
 ## `rack` on 25 virtual machines of four AMD EPYC cores and 16 GiB, and one gateway of four cores (set A)
 
 | Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
