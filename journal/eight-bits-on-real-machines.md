@@ -41,3 +41,13 @@ On `rack`, arithmetic gained only 2.6 times and links 1.35, and the round trip i
 **But training fell to a third, because the judge blamed thirteen healthy links in three minutes,** and the job opened at least nine attempts. No run on one machine had shown that.
 The probe took eight round trips off a megabyte's time, but only where a round trip was over 1 ms. So most nodes reported 0.0 ms, and any other stood out. Links are now compared by their whole time, at six times and not four,
 and distance only excuses a node.
+
+We then ran it again. Only the pausing node was blamed, and the job left it 5 s later. Training made 0.23 iterations a second in the healthy minute, and 0.23 in the minute that began 30 s after the onset. The p99 of lookups, scans, model reads and appends
+was 0.45, 0.80, 1.07 and 0.79 times the healthy one, whose lookups were slow, at 441 ms. All 891 answers were right. Once well, the node joined the running attempt, and version 58 had the fingerprint of the quiet run on 100 nodes.
+We did not slow a real link or disk, so the new limit for links is not shown to find one.
+
+## A kill
+
+`rack` repeated its second run, and one worker was killed and started again. The new attempt opened within a second, on 24 nodes, and the worker joined it after 31 s. Version 213 had the quiet run's fingerprint.
+**But the statement took 311 s against 242, which is 78%, and the target is 95%.** The last commit was 42 iterations old, which alone is about 48 s. The job also shifted its shares five times after the rejoining one, so they have not quite settled.
+A job that has seen no fault commits seldom, and that is what to change next.
