@@ -220,3 +220,14 @@ Products are in bfloat16. *Text* predicts the next character of Python sources, 
 | 11 x 2048 | 2048 | text | Muon 64 x 3 | 0.003 | base 128, warm-up 10, inner rate x 2 | 3.009 (25) | 2.274 (75) | 2.355 |
 | 11 x 2048 | 2048 | waves | Muon 64 x 3 | 0.003 | base 128, warm-up 10 | 1.916 (25) | 0.899 (75) | 1.153 |
 | 11 x 2048 | 2048 | waves | Muon 64 x 3 | 0.003 | base 128, warm-up 10, inner rate x 2 | 2.028 (25) | 1.081 (75) | 1.273 |
+
+## With Adam's rate swept
+
+These replace the shares of time above. They are from `weft bench learning` on 912e86e1, in 8 bits, on 32 Zen 3 cores, with three new seeds at each width. Adam had the rule for widths, the warm-up and the average too.
+
+| Width | Adam's rates | Steps of the defaults to Adam's best loss in 80 | Share of Adam's time |
+|---|---|---|---|
+| 2,048 | 0.0015, 0.003 and 0.006, the best for each seed | 40, 42, 46 | 0.59, 0.51, 0.67 |
+| 4,096 | 0.0015 | 39, 41, 42 | Disturbed, 0.53, 0.56 |
+
+The best rates lay at the ends of the sweep, and with the loss of step 70 as the goal one seed gives 0.74. Plain Adam at 0.001 learned nothing in 80 steps at 2,048. All of this is on the table that we tuned to.
