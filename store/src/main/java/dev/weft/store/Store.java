@@ -1,6 +1,8 @@
 package dev.weft.store;
 
 import dev.weft.cluster.membership.Member;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -115,6 +117,14 @@ public interface Store extends AutoCloseable {
      * that was committed.
      */
     void discard(FileRef file);
+
+    /**
+     * Gives this node a copy of a lost file, under its old reference. Repair then brings it to the file's holders, as it does when a disk
+     * comes back.
+     *
+     * @throws IOException if the bytes cannot be read, or are not the file's
+     */
+    void reinstate(FileRef file, InputStream bytes) throws IOException;
 
     StoreStatus status();
 

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** The stored form of manifests (a version, the children, the payload) and a cache of the parsed ones. */
-final class ManifestCache {
+public final class ManifestCache {
     private static final int VERSION = 1;
 
     /** The version of a manifest that has excerpts, which follow its children. */
@@ -40,7 +40,7 @@ final class ManifestCache {
         this.reader = reader;
     }
 
-    static ByteBuffer encode(Manifest manifest) {
+    public static ByteBuffer encode(Manifest manifest) {
         Map<Integer, ManifestExcerpt> excerpts = new TreeMap<>(manifest.excerpts());
         int excerptBytes = excerpts.isEmpty() ? 0 : Integer.BYTES + EXCERPT_BYTES * excerpts.size();
         var bytes = ByteBuffer.allocate(
@@ -70,7 +70,7 @@ final class ManifestCache {
         return manifest;
     }
 
-    static Manifest decode(FileRef file, ByteBuffer bytes) {
+    public static Manifest decode(FileRef file, ByteBuffer bytes) {
         int version = bytes.getInt();
         UnknownFormat.check("Manifest " + file, version, version == EXCERPTS_VERSION ? EXCERPTS_VERSION : VERSION);
         List<FileRef> children = FileRefs.read(bytes);

@@ -20,9 +20,11 @@ import dev.weft.store.StoreException;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.StoredFile;
 import dev.weft.store.disk.Disk;
+import dev.weft.store.disk.DraftCopy;
 import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.disk.MemoryDrafts;
+import dev.weft.store.disk.VerifiedInput;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.lease.LapsedReaders;
 import dev.weft.store.lease.OpenLeases;
@@ -38,6 +40,8 @@ import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileReader;
 import dev.weft.store.transfer.ReplicatingWriter;
 import dev.weft.store.transfer.Replicator;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -220,6 +224,20 @@ public final class StoreNode implements Store {
     @Override
     public void discard(FileRef file) {
         locator.discard(file);
+    }
+
+    @Override
+    public void reinstate(FileRef file, InputStream bytes) throws IOException {
+        var verified = new VerifiedInput(file, bytes);
+        try (DraftCopy draft = copies.draft(file.id())) {
+            byte[] piece = new byte[READ_UNIT_BYTES];
+            for (int count = verified.read(piece); count >= 0; count = verified.read(piece)) {
+                draft.write(ByteBuffer.wrap(piece, 0, count));
+            }
+            draft.seal();
+            draft.sync();
+            draft.install(file);
+        }
     }
 
     @Override
