@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
+import dev.weft.bench.everyday.Everyday;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
 import dev.weft.bench.night.Night;
@@ -28,6 +29,7 @@ import picocli.CommandLine;
             ReportCommand.class,
             Peak.class,
             Queries.class,
+            Everyday.class,
             Analysts.class,
             Overload.class,
             KernelBenchmark.class,

@@ -62,10 +62,7 @@ enum Peer {
     }
 
     static String pythonWith(String module) {
-        return Stream.of("python3", "/usr/bin/python3")
-                .filter(name ->
-                        Command.run("env", name, "-c", "import " + module).exitCode() == 0)
-                .findFirst()
+        return Python.with(module)
                 .orElseThrow(() -> new Failure(
                         "it is not installed (apt-get install python3-%s libopenblas0-openmp)".formatted(module)));
     }

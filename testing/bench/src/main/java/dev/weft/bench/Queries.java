@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,26 +16,8 @@ import picocli.CommandLine.Option;
 /** Weft as a plain database. The same cluster's memory connector is the yardstick, since it reads no files. */
 @Command(name = "sql", description = "Times start-up, loading and TPC-H on a local cluster, and reports idle memory.")
 final class Queries implements Callable<Integer> {
-    private static final int TPCH_QUERIES = 22;
     private static final Duration SETTLING = Duration.ofSeconds(60);
     private static final List<String> SCHEMAS = List.of("weft.main", "memory.default");
-    private static final Map<String, String> COLUMN_PREFIXES = Map.of(
-            "lineitem",
-            "l_",
-            "orders",
-            "o_",
-            "customer",
-            "c_",
-            "part",
-            "p_",
-            "partsupp",
-            "ps_",
-            "supplier",
-            "s_",
-            "nation",
-            "n_",
-            "region",
-            "r_");
 
     @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
     int nodes = 5;
@@ -80,16 +61,11 @@ final class Queries implements Callable<Integer> {
 
     /** The stored tables are copied from the memory connector's, so that generating the rows is not timed. */
     private void load(Sql sql) {
-        COLUMN_PREFIXES.forEach((table, prefix) -> {
-            String source = "tpch.\"sf%s\".%s".formatted(scale, table);
-            String columns = sql.column("DESCRIBE " + source).stream()
-                    .map(column -> column + " AS " + prefix + column)
-                    .collect(joining(", "));
-            sql.execute("CREATE TABLE memory.default.%s AS SELECT %s FROM %s".formatted(table, columns, source));
-        });
+        Tpch.TABLES.forEach(table ->
+                sql.execute("CREATE TABLE memory.default.%s AS %s".formatted(table, Tpch.rowsOf(sql, table, scale))));
         long start = System.nanoTime();
         long rows = 0;
-        for (String table : COLUMN_PREFIXES.keySet()) {
+        for (String table : Tpch.TABLES) {
             rows += sql.execute("CREATE TABLE %s AS SELECT * FROM memory.default.%1$s".formatted(table));
         }
         double seconds = secondsSince(start);
@@ -101,15 +77,15 @@ final class Queries implements Callable<Integer> {
 
     private void compare(Sql sql) {
         double[] totals = new double[SCHEMAS.size()];
-        double[][][] seconds = new double[TPCH_QUERIES][SCHEMAS.size()][rounds];
+        double[][][] seconds = new double[Tpch.QUERIES][SCHEMAS.size()][rounds];
         for (int round = -1; round < rounds; round++) {
-            for (int query = 0; query < TPCH_QUERIES; query++) {
+            for (int query = 0; query < Tpch.QUERIES; query++) {
                 for (int schema = 0; schema < SCHEMAS.size(); schema++) {
                     seconds[query][schema][Math.max(0, round)] = time(sql, SCHEMAS.get(schema), query + 1);
                 }
             }
         }
-        for (int query = 0; query < TPCH_QUERIES; query++) {
+        for (int query = 0; query < Tpch.QUERIES; query++) {
             double stored = median(seconds[query][0]);
             double memory = median(seconds[query][1]);
             print("query %2d: %.2f s stored, %.2f s in memory", query + 1, stored, memory);
@@ -122,10 +98,7 @@ final class Queries implements Callable<Integer> {
     private static double time(Sql sql, String schema, int query) {
         sql.execute("USE " + schema);
         long start = System.nanoTime();
-        Arrays.stream(Resources.text("/io/trino/tpch/queries/q" + query + ".sql")
-                        .split(";\\s*\n"))
-                .filter(statement -> !statement.isBlank())
-                .forEach(sql::run);
+        Tpch.statements(query).forEach(sql::run);
         return secondsSince(start);
     }
 

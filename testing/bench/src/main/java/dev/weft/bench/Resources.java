@@ -8,10 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The scripts and queries that come in jars. */
-final class Resources {
+public final class Resources {
     private Resources() {}
 
-    static String text(String name) {
+    public static String text(String name) {
         try (InputStream in = Resources.class.getResourceAsStream(name)) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
@@ -23,7 +23,7 @@ final class Resources {
      * Copies a resource to a file of the same name, for another program to read. The file is deleted when this one
      * ends.
      */
-    static Path file(String name) {
+    public static Path file(String name) {
         try {
             Path folder = Files.createTempDirectory("weft-bench-");
             Path file = Files.writeString(folder.resolve(Path.of(name).getFileName()), text(name));
