@@ -37,8 +37,13 @@ public final class FairQueue {
     /**
      * @param overdueMax how many more tickets may be served while as many are {@link #markOverdue overdue}
      * @param lineMin the line may be this long however slowly it moves
+     * @param waitingUsers so many users may each have one place in the line, however slowly it moves
      */
-    public record Limits(int slots, int overdueMax, int lineMin, int lineMax) {}
+    public record Limits(int slots, int overdueMax, int lineMin, int lineMax, int waitingUsers) {
+        public Limits(int slots, int overdueMax, int lineMin, int lineMax) {
+            this(slots, overdueMax, lineMin, lineMax, 0);
+        }
+    }
 
     /** A slot, or a place in the line. */
     public static final class Ticket {
@@ -76,7 +81,6 @@ public final class FairQueue {
         }
     }
 
-    private final Limits limits;
     private final Predicate<String> privileged;
     private final LongSupplier clock;
 
@@ -84,6 +88,7 @@ public final class FairQueue {
     private final Map<String, User> users = new LinkedHashMap<>();
 
     private final Set<Ticket> running = new HashSet<>();
+    private Limits limits;
     private int overdue;
     private int waiting;
     private long joins;
@@ -120,7 +125,7 @@ public final class FairQueue {
 
     /** Whether a user who joined now would stay in the line. */
     public synchronized boolean hasRoomFor(String name) {
-        return waiting < lineLimit()
+        return waiting < lineLimit(users.get(name) instanceof User user && !user.waiting.isEmpty() ? 0 : 1)
                 || privileged.test(name)
                 || (ticketsOf(name) < slotsEach() && canServeNow(ticketsOf(name)))
                 || greediest()
@@ -153,6 +158,14 @@ public final class FairQueue {
         settle();
     }
 
+    /** Changes the limits. Those who hold slots keep them. */
+    public synchronized void resize(Limits next) {
+        if (!next.equals(limits)) {
+            limits = next;
+            settle();
+        }
+    }
+
     /** Gives up a slot or a place in the line. It does no harm to leave twice. */
     public synchronized void leave(Ticket ticket) {
         if (running.remove(ticket)) {
@@ -180,7 +193,7 @@ public final class FairQueue {
             running.add(ticket);
             ticket.turn.complete(true);
         }
-        while (waiting > lineLimit() && greediest().isPresent()) {
+        while (waiting > lineLimit(0) && greediest().isPresent()) {
             removeFromLine(greediest().get().waiting.getLast());
         }
     }
@@ -226,10 +239,11 @@ public final class FairQueue {
         return Math.ceilDiv(limits.slots(), 2);
     }
 
-    private int lineLimit() {
-        boolean alone =
-                users.values().stream().filter(user -> !user.waiting.isEmpty()).count() <= 1;
-        int least = Math.min(limits.lineMax(), Math.max(limits.lineMin(), alone ? LONE_LINE : 0));
+    private int lineLimit(int newcomers) {
+        int inLine = (int)
+                users.values().stream().filter(user -> !user.waiting.isEmpty()).count();
+        int assured = limits.lineMin() + Math.min(inLine + newcomers, limits.waitingUsers());
+        int least = Math.min(limits.lineMax(), Math.max(assured, inLine <= 1 ? LONE_LINE : 0));
         return (int) Math.clamp(
                 LINE_NANOS / Math.max(holdingNanos / limits.slots(), usualGapNanos), least, limits.lineMax());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.sql.spi.statement.FairQueue.Ticket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,6 +115,23 @@ final class FairQueueTest {
         assertThat(Stream.generate(() -> queue.join("ann")).limit(50).toList())
                 .filteredOn(ticket -> !ticket.turn().isDone())
                 .hasSize(16);
+    }
+
+    @Test
+    void manyUsersMayEachHaveOnePlaceInTheSlowestLineButNotTwo() {
+        queue = queue(new FairQueue.Limits(2, 0, 0, 1000, 60));
+        serveAHundredThatEachTake(Duration.ofHours(1));
+        queue.join("ann");
+        queue.join("bob");
+        List<FairQueue.Ticket> firsts = new ArrayList<>();
+        for (int user = 0; user < 60; user++) {
+            assertThat(queue.hasRoomFor("user" + user)).isTrue();
+            firsts.add(queue.join("user" + user));
+        }
+
+        assertThat(queue.join("user0").turn()).isCompletedWithValue(false);
+        assertThat(queue.join("user60").turn()).isCompletedWithValue(false);
+        assertThat(firsts).noneMatch(ticket -> ticket.turn().isDone());
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.FairQueue;
 import dev.weft.sql.tables.accounts.Accounts;
@@ -102,16 +103,18 @@ public final class Admission {
     private final LongAdder refusals = new LongAdder();
     private final Membership membership;
     private final BackgroundLoop sweeper;
+    private final int cores;
     private int leaderlessRounds;
+    private long rounds;
 
     @Inject
     Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
         this.membership = node.membership();
+        this.cores = node.self().cores();
         this.pace = pace;
         this.memory = memory;
         for (Lane lane : Lane.values()) {
-            lanes.put(
-                    lane, new FairQueue(lane.limits.apply(node.self().cores()), Admission::isAdmin, System::nanoTime));
+            lanes.put(lane, new FairQueue(lane.limits.apply(cores, 0), Admission::isAdmin, System::nanoTime));
         }
         sweeper = BackgroundLoop.start(Thread.ofPlatform().daemon().name("admission"), () -> ROUND, this::sweep);
     }
@@ -330,6 +333,9 @@ public final class Admission {
 
     void sweep() {
         leaderlessRounds = membership.leader().isPresent() ? 0 : Math.min(leaderlessRounds + 1, OUTAGE_ROUNDS);
+        if (rounds++ % ROUNDS_A_SECOND == 0) {
+            fitLanesToCluster();
+        }
         for (OpenStatement statement : byId.values()) {
             // This is read outside the lock, because it takes the engine's lock.
             long cpuMillis = statement.silentRounds > ROUNDS_A_SECOND ? cpuMillisOf(statement) : -1;
@@ -345,6 +351,13 @@ public final class Admission {
             shares.forgetFullBuckets();
             // Every statement that its text does not show to be a lookup begins in this lane.
             lanes.get(Lane.LIGHT).pace(pace.gapNanos());
+        }
+    }
+
+    private void fitLanesToCluster() {
+        int nodes = (int) membership.alive().stream().filter(Member::computes).count();
+        synchronized (this) {
+            lanes.forEach((lane, queue) -> queue.resize(lane.limits.apply(cores, nodes)));
         }
     }
 

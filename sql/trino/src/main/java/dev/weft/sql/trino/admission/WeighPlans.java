@@ -71,6 +71,9 @@ public final class WeighPlans implements PlanOptimizer {
                 small.considerNarrow(query.get(), session, plan, estimates);
             }
             admission.awaitLane(session.getQueryId(), lane);
+            if (lane.isCostlierThan(Lane.LIGHT)) {
+                small.noteCostly(query.get());
+            }
         }
         return plan;
     }

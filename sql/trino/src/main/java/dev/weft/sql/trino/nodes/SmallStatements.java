@@ -41,6 +41,7 @@ public final class SmallStatements {
     private final Metadata metadata;
     private final Set<QueryId> running = ConcurrentHashMap.newKeySet();
     private final Set<QueryId> narrow = ConcurrentHashMap.newKeySet();
+    private final Set<QueryId> costly = ConcurrentHashMap.newKeySet();
 
     public static final class Property implements SystemSessionPropertiesProvider {
         @Override
@@ -93,6 +94,15 @@ public final class SmallStatements {
 
     boolean isNarrow(QueryId query) {
         return narrow.contains(query);
+    }
+
+    /** Notes that a query which is neither small nor light begins to run. */
+    public void noteCostly(DispatchQuery query) {
+        keepWhileRunning(query, costly);
+    }
+
+    int costlyRunning() {
+        return costly.size();
     }
 
     private static void keepWhileRunning(DispatchQuery query, Set<QueryId> queries) {

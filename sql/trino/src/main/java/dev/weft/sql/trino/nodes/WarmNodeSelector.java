@@ -35,8 +35,10 @@ import java.util.stream.Collectors;
  * @param narrow whether all that follows the scans is so little that the gateway does it
  * @param avoidsGateway whether it is sick or about to leave. Trino cannot do without it, but it should not write or spill
  * @param sharesResults whether the statement has {@link SharedResults}, whose uses must all meet on the gateway
+ * @param costlyQueries how many are running. The warm nodes are enough for each to have its own, as far as the cluster allows
  */
-public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avoidsGateway, boolean sharesResults)
+public record WarmNodeSelector(
+        NodeSelector uniform, boolean narrow, boolean avoidsGateway, boolean sharesResults, int costlyQueries)
         implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
@@ -68,7 +70,11 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avo
                 leaveOutGateway(all);
             }
             return new WarmNodeSelector(
-                    all, small.isNarrow(session.getQueryId()), avoid, shared.areUsedBy(session.getQueryId()));
+                    all,
+                    small.isNarrow(session.getQueryId()),
+                    avoid,
+                    shared.areUsedBy(session.getQueryId()),
+                    small.costlyRunning());
         }
 
         /** A selector can give coordinators only the work that no other node can do. It is told that this is the only one. */
@@ -98,7 +104,7 @@ public record WarmNodeSelector(NodeSelector uniform, boolean narrow, boolean avo
         // Each gateway ranks the workers differently, and so has its own favourites.
         List<InternalNode> warm = allNodes().stream()
                 .sorted(Comparator.comparingLong(node -> XxHash64.hash(node.longHashCode() ^ gateway.longHashCode())))
-                .limit(Math.max(limit, WARM_NODES_MIN))
+                .limit(Math.max((long) limit * Math.max(1, costlyQueries), WARM_NODES_MIN))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(warm);
         return List.copyOf(warm.subList(0, Math.min(limit, warm.size())));

@@ -9,17 +9,25 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.QueryId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class AdmissionTest {
     private final Member self = new MemoryCluster().addNode().self();
     private volatile Optional<Member> leader = Optional.of(self);
-    private final Membership membership = Reflection.newProxy(Membership.class, (_, _, _) -> leader);
+    private volatile int nodes = 3;
+    private final Membership membership = Reflection.newProxy(
+            Membership.class,
+            (_, method, _) -> method.getName().equals("alive") ? Collections.nCopies(nodes, self) : leader);
     private final Admission admission = new Admission(
             Reflection.newProxy(
                     ClusterNode.class, (_, method, _) -> method.getName().equals("self") ? self : membership),
@@ -53,6 +61,37 @@ final class AdmissionTest {
                 .hasMessageContaining("The catalog is unavailable");
         // One that has its slot goes on, since it may need no catalog.
         admission.throwVerdict(listings.getFirst());
+    }
+
+    @Test
+    @Timeout(60)
+    void sixtyUsersWaitForTheirScansAndMoreOfThemRunOnMoreNodes() {
+        AtomicInteger running = new AtomicInteger();
+        List<Thread> users = IntStream.range(0, 60)
+                .mapToObj(user -> {
+                    QueryId id = new QueryId("scan" + user);
+                    admission.register(admission.open("user" + user, 0), id);
+                    return Thread.startVirtualThread(new FutureTask<>(() -> {
+                        admission.awaitScanLane(id);
+                        return running.incrementAndGet();
+                    }));
+                })
+                .toList();
+        await(() -> running.get() == 8 && admission.waiting() == 52);
+
+        nodes = 40;
+        sweep(10);
+
+        await(() -> running.get() == 12 && admission.waiting() == 48);
+        assertThat(admission.refusals()).isZero();
+        users.forEach(Thread::interrupt);
+    }
+
+    private static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted()).isFalse();
+            Thread.yield();
+        }
     }
 
     private CompletableFuture<?> submit(QueryId id) {
