@@ -80,7 +80,10 @@ public final class WeftConnector implements Connector {
         long heapBytes = Runtime.getRuntime().maxMemory();
         this.procedures = Set.copyOf(procedures);
         this.definitions = new TableDefinitions(types);
-        this.manifestTree = new ManifestTree(store, heapBytes / 16);
+        // A dedicated gateway is sized for its cluster and holds few rows, so much of a large one's heap is free for
+        // manifests.
+        long spareBytes = node.self().computes() ? 0 : (heapBytes - (1L << 30)) / 3;
+        this.manifestTree = new ManifestTree(store, Math.max(heapBytes / 16, spareBytes));
         this.committer = new TableCommitter(node.catalog(), store, manifestTree);
         this.handleResolver = new HandleResolver(
                 scopes, List.copyOf(providers), List.copyOf(functions), new TableListings(store, manifestTree));

@@ -19,6 +19,7 @@ import java.util.Map;
 public record FileSplit(
         FileRef file, long start, long length, long work, Map<String, Long> rowBytes, List<HostAddress> holders)
         implements ConnectorSplit {
+    /** The most work in a split, except in a scan so large that each core gets many splits. */
     static final long WORK_MAX = 16 << 20;
 
     /** A field whose values take less than this on average is not wide. */

@@ -27,13 +27,18 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     private static final long WAIT_MILLIS = 1000;
 
+    /** Before it places any split, a scan lists this many, to find out whether it is a light one. */
+    private static final int SURVEYED_SPLITS_MAX = 8192;
+
     private final ScanHandle scan;
     private final TableVersion version;
     private final ManifestTree.Cursor cursor;
     private final Function<FileRef, List<HostAddress>> holders;
     private final SplitPlacer placer;
+    private final SplitSizes sizes;
     private final Executor executor;
     private final Deque<FileSplit> ready = new ArrayDeque<>();
+    private boolean surveyed;
     private volatile boolean finished;
 
     FileSplitSource(
@@ -42,12 +47,14 @@ final class FileSplitSource implements ConnectorSplitSource {
             ManifestTree manifestTree,
             Function<FileRef, List<HostAddress>> holders,
             SplitPlacer placer,
+            SplitSizes sizes,
             Executor executor) {
         this.scan = scan;
         this.version = version;
         this.cursor = manifestTree.files(version.roots());
         this.holders = holders;
         this.placer = placer;
+        this.sizes = sizes;
         this.executor = executor;
     }
 
@@ -73,22 +80,26 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
         boolean exhausted = false;
-        while (ready.size() < maxSize && !exhausted) {
+        while (ready.size() < (surveyed ? maxSize : SURVEYED_SPLITS_MAX) && !exhausted) {
             Optional<ManifestEntry> next = cursor.next(filter);
             next.ifPresent(this::cut);
             exhausted = next.isEmpty();
+        }
+        if (!surveyed) {
+            surveyed = true;
+            placer.survey(ready, exhausted);
         }
         List<FileSplit> batch = Stream.generate(ready::poll)
                 .limit(Math.min(maxSize, ready.size()))
                 .toList();
         finished = exhausted && ready.isEmpty();
-        return List.copyOf(placer.place(batch, finished));
+        return List.copyOf(placer.place(batch));
     }
 
     private void cut(ManifestEntry entry) {
         FileRef file = entry.ref();
         long work = scan.work(entry);
-        long pieces = Math.max(1, Math.ceilDiv(work, FileSplit.WORK_MAX));
+        long pieces = sizes.piecesOf(work);
         long length = Math.ceilDiv(file.size(), pieces);
         List<HostAddress> hosts = holders.apply(file);
         Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);

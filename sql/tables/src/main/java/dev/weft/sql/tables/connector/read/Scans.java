@@ -91,7 +91,11 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                         stored.version(),
                         manifestTree,
                         file -> store.holders(file).stream().map(hosts).toList(),
-                        new SplitPlacer(smallScanHost(handleResolver.scope(transaction, session))),
+                        placer(handleResolver.scope(transaction, session)),
+                        new SplitSizes(membership.members().stream()
+                                .filter(Member::computes)
+                                .mapToInt(Member::cores)
+                                .sum()),
                         executor);
             case ResolvedTable.Provided(var _, ProvidedTable.Distributed provided) ->
                 splits(
@@ -148,6 +152,11 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                 .map(column -> new ColumnMetadata(column.name(), column.type()))
                 .toList();
         return handleResolver.provider(scan.provider().orElseThrow()).read(workUnit.payload(), wanted, predicate);
+    }
+
+    private SplitPlacer placer(ConnectorScope scope) {
+        // The system's scans feed training, which does much with each row, so few bytes do not make them light.
+        return new SplitPlacer(smallScanHost(scope), !scope.isInternal());
     }
 
     /**

@@ -6,7 +6,9 @@ import io.trino.spi.HostAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class SplitPlacerTest {
@@ -14,9 +16,25 @@ final class SplitPlacerTest {
 
     @Test
     void aNarrowScanOfAWideTableUsesOneNodeOfEachCopyGroupAndAlwaysTheSame() {
-        List<FileSplit> splits = splits(133, 6, 1 << 20);
+        List<FileSplit> splits = splits(133, 6, 2 << 20);
 
         assertThat(nodes(splits)).hasSize(133).isEqualTo(nodes(splits));
+    }
+
+    @Test
+    void aLightScanOfAThousandNodesIsFetchedByAFewAndAlwaysTheSame() {
+        List<FileSplit> splits = splits(333, 3, 200_000);
+
+        assertThat(nodes(splits)).hasSize(28).containsAll(nodes(splits(333, 3, 100_000)));
+    }
+
+    @Test
+    void theSplitsOfAHugeScanGrowToWholeFilesButNotBeforeEachCoreHasHadMany() {
+        SplitSizes sizes = new SplitSizes(400);
+        LongSupplier nextFile = () -> sizes.piecesOf(128 << 20);
+
+        assertThat(LongStream.generate(nextFile).limit(800).sum()).isEqualTo(400 * 16);
+        assertThat(LongStream.generate(nextFile).limit(300_000).sum()).isBetween(300_000L, 315_000L);
     }
 
     @Test
@@ -30,11 +48,12 @@ final class SplitPlacerTest {
     }
 
     private static List<HostAddress> nodes(List<FileSplit> splits) {
-        return new SplitPlacer(Optional.of(GATEWAY))
-                .place(splits, true).stream()
-                        .flatMap(split -> split.holders().stream())
-                        .distinct()
-                        .toList();
+        SplitPlacer placer = new SplitPlacer(Optional.of(GATEWAY), true);
+        placer.survey(splits, true);
+        return placer.place(splits).stream()
+                .flatMap(split -> split.holders().stream())
+                .distinct()
+                .toList();
     }
 
     private static List<FileSplit> splits(int groups, int each, long work) {
