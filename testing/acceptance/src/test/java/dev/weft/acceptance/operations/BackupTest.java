@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class BackupTest {
     private static final List<String> QUERIES = List.of(
             "SELECT count(*), to_hex(checksum((id, signal, label))) FROM examples",
-            "SELECT count(*) FROM examples FOR VERSION AS OF 1",
+            "SELECT count_if(random() < 2) FROM examples FOR VERSION AS OF 1",
             "SELECT * FROM labels ORDER BY 1",
             "SELECT to_hex(checksum((id, signal))) FROM in_several_pieces",
             "SELECT * FROM saved.versions ORDER BY 1",

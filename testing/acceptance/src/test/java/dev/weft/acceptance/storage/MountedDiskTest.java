@@ -68,7 +68,8 @@ final class MountedDiskTest {
                                             .formatted(free))
                             == 1);
             sql.execute("CREATE TABLE second AS " + ROWS);
-            assertThat(sql.longValue("SELECT count(noise) FROM second")).isEqualTo(1_000_000);
+            assertThat(sql.longValue("SELECT count_if(noise IS NOT NULL) FROM second"))
+                    .isEqualTo(1_000_000);
         }
         local("stop").orThrow();
 

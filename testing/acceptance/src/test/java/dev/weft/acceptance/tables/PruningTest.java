@@ -84,7 +84,7 @@ final class PruningTest {
         sql.execute(
                 "CREATE TABLE partitioned WITH (partitioned_by = ARRAY['orderstatus']) AS SELECT * FROM tpch.tiny.orders");
 
-        Footprint scan = Footprint.of(sql, "SELECT count(*) FROM partitioned WHERE orderstatus = 'P'");
+        Footprint scan = Footprint.of(sql, "SELECT count_if(orderkey > 0) FROM partitioned WHERE orderstatus = 'P'");
 
         assertThat(scan.splits()).isEqualTo(1);
         assertThat(scan.rowsRead()).isEqualTo(scan.answer()).isEqualTo(363L);

@@ -45,6 +45,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         var twins = new Twins(metadata);
+        optimizers.add(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, new AnswerFromManifests(planner));
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
         optimizers.add(indexOf("PostSubqueryPredicateCleanup", optimizers) + 1, new NarrowSharedResults());
         optimizers.add(indexOf("Phase2", optimizers) + 1, new SubqueryComparisons(planner));

@@ -1,9 +1,11 @@
 package dev.weft.sql.tables.catalog.manifest;
 
 import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.NullableValue;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.ValueSet;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
 import java.util.Arrays;
 
 /**
@@ -20,7 +22,7 @@ public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byt
         return new ColumnSummary(values, nulls, bytes, SortKeys.floor(type, min), SortKeys.ceiling(type, max));
     }
 
-    ColumnSummary merge(ColumnSummary other) {
+    public ColumnSummary merge(ColumnSummary other) {
         byte[] low = null;
         byte[] high = null;
         if (values == 0 || other.values == 0) {
@@ -38,6 +40,41 @@ public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byt
         return min != null && max != null;
     }
 
+    /** Whether the {@link #lowerBound} is surely the least value. */
+    public boolean knowsMin(Type type) {
+        return values == 0 || (bounded() && SortKeys.isWholeValue(type, min));
+    }
+
+    /**
+     * Whether the {@link #upperBound} is surely the greatest value. The key above a long text can have any length, so that is known of texts
+     * only if they are all the same.
+     */
+    public boolean knowsMax(Type type) {
+        return values == 0
+                || (bounded()
+                        && SortKeys.isWholeValue(type, max)
+                        && (!(type instanceof VarcharType) || Arrays.equals(min, max)));
+    }
+
+    /** The bound of values that have one, or NULL if there are no values. */
+    public NullableValue lowerBound(Type type) {
+        return new NullableValue(type, values == 0 ? null : SortKeys.decode(type, min));
+    }
+
+    public NullableValue upperBound(Type type) {
+        return new NullableValue(type, values == 0 ? null : SortKeys.decode(type, max));
+    }
+
+    /** Whether every row is surely among the wanted ones. */
+    public boolean liesWithin(Domain wanted) {
+        if (nulls > 0 && !wanted.isNullAllowed()) {
+            return false;
+        }
+        return values == 0
+                || wanted.getValues().isAll()
+                || (bounded() && wanted.getValues().contains(range(wanted.getType())));
+    }
+
     public boolean mayOverlap(Domain wanted) {
         if (nulls > 0 && wanted.isNullAllowed()) {
             return true;
@@ -48,8 +85,10 @@ public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byt
         if (!bounded()) {
             return true;
         }
-        Type type = wanted.getType();
-        Range range = Range.range(type, SortKeys.decode(type, min), true, SortKeys.decode(type, max), true);
-        return wanted.getValues().overlaps(ValueSet.ofRanges(range));
+        return wanted.getValues().overlaps(range(wanted.getType()));
+    }
+
+    private ValueSet range(Type type) {
+        return ValueSet.ofRanges(Range.range(type, SortKeys.decode(type, min), true, SortKeys.decode(type, max), true));
     }
 }

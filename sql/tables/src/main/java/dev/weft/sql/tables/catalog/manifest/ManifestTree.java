@@ -58,18 +58,27 @@ public final class ManifestTree {
 
         /** All the remaining files that pass the filter. */
         public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter) {
-            return Stream.generate(() -> next(filter))
+            return stream(filter, _ -> false);
+        }
+
+        /** The same, but a manifest whose own entry suffices is not read, and stands for its files. */
+        public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter, Predicate<ManifestEntry> suffices) {
+            return Stream.generate(() -> next(filter, suffices))
                     .takeWhile(Optional::isPresent)
                     .map(Optional::get);
         }
 
         /** The next file that passes the filter, which may grow stricter from call to call. */
         public Optional<ManifestEntry> next(Predicate<ManifestEntry> filter) {
+            return next(filter, _ -> false);
+        }
+
+        private Optional<ManifestEntry> next(Predicate<ManifestEntry> filter, Predicate<ManifestEntry> suffices) {
             for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
                 if (!filter.test(entry)) {
                     continue;
                 }
-                if (!entry.ref().manifest()) {
+                if (!entry.ref().manifest() || suffices.test(entry)) {
                     return Optional.of(entry);
                 }
                 read(entry.ref()).entries().reversed().forEach(pending::push);

@@ -70,6 +70,16 @@ final class SortKeys {
         };
     }
 
+    /** Whether a floor has surely lost nothing of its value: not a long text's end, a zero's sign or a time's zone. */
+    static boolean isWholeValue(Type type, byte[] key) {
+        return switch (type) {
+            case VarcharType _ -> key.length < TEXT_BYTES_MAX;
+            case DoubleType _, RealType _ -> (double) decode(DOUBLE, key) != 0;
+            case TimestampWithTimeZoneType timestamp -> timestamp.isShort();
+            default -> true;
+        };
+    }
+
     /** Turns a sort key back into a value in Trino's native form. */
     static Object decode(Type type, byte[] key) {
         if (type instanceof VarcharType) {

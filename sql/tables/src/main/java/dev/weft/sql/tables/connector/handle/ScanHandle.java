@@ -4,6 +4,7 @@ import dev.weft.sql.tables.catalog.FileFilter;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
@@ -15,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A scan of a table, which the statement's scope resolves to the same table every time.
@@ -22,6 +24,7 @@ import java.util.stream.Collectors;
  * @param provider absent for a stored table
  * @param predicate only saves work; the engine applies it again
  * @param fields the fields that it reads, once they are known
+ * @param wholeFiles the files that it leaves unread, since the manifests answer for them
  * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
@@ -30,6 +33,7 @@ public record ScanHandle(
         Optional<String> provider,
         TupleDomain<WeftColumn> predicate,
         Optional<Set<String>> fields,
+        Optional<WholeFiles> wholeFiles,
         boolean smallFilesOnly)
         implements ConnectorTableHandle {
     private static final long SMALL_FILE_BYTES = 32 << 20;
@@ -40,15 +44,19 @@ public record ScanHandle(
     private static final int STUB_WORK_DIVISOR = 8;
 
     public ScanHandle where(TupleDomain<WeftColumn> narrower) {
-        return new ScanHandle(name, version, provider, narrower, fields, smallFilesOnly);
+        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles, smallFilesOnly);
     }
 
     public ScanHandle ofSmallFiles() {
-        return new ScanHandle(name, version, provider, predicate, fields, true);
+        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, true);
     }
 
     public ScanHandle reading(Set<String> wanted) {
-        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), smallFilesOnly);
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles, smallFilesOnly);
+    }
+
+    public ScanHandle without(WholeFiles unread) {
+        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread), smallFilesOnly);
     }
 
     /** Whether the scan asks for rows by their keys. */
@@ -74,6 +82,24 @@ public record ScanHandle(
 
     /** Passes the files that the scan reads, and the manifests above them. */
     public Predicate<ManifestEntry> files(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+        Predicate<ManifestEntry> matching = matchingFiles(table, joinKeys);
+        return wholeFiles
+                .map(unread -> matching.and(Predicate.not(unread::includes)))
+                .orElse(matching);
+    }
+
+    /** The files that the scan leaves unread, or manifests that stand for them. */
+    public Stream<ManifestEntry> unread(TableVersion table, ManifestTree manifests) {
+        if (wholeFiles.isEmpty()) {
+            return Stream.empty();
+        }
+        Predicate<ManifestEntry> whole = wholeFiles.get()::includes;
+        return manifests.files(table.roots()).stream(matchingFiles(table, TupleDomain.all()), whole)
+                .filter(whole);
+    }
+
+    /** Passes the files that may hold rows of the scan, read or not, and the manifests above them. */
+    Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
         return new FileFilter(table.definition(), predicateWith(joinKeys))
                 .and(entry -> !smallFilesOnly
                         || entry.ref().manifest()
@@ -93,6 +119,7 @@ public record ScanHandle(
                 .collect(Collectors.joining(", "));
         return name
                 + (version.isPresent() ? "@" + version.getAsLong() : "")
-                + (columns.isEmpty() ? "" : " pruned by " + columns);
+                + (columns.isEmpty() ? "" : " pruned by " + columns)
+                + (wholeFiles.isPresent() ? " without the files that manifests answer for" : "");
     }
 }

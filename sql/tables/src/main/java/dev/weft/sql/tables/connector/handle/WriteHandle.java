@@ -37,7 +37,7 @@ public record WriteHandle(
     }
 
     public Predicate<ManifestEntry> scannedFiles() {
-        return scan.orElseThrow().files(table.current(), TupleDomain.all());
+        return scan.orElseThrow().matchingFiles(table.current(), TupleDomain.all());
     }
 
     @Override

@@ -10,11 +10,13 @@ import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Statistics;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
+import dev.weft.sql.tables.connector.handle.WholeFiles;
 import dev.weft.sql.tables.connector.read.SmallScan;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
@@ -132,6 +134,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                                 : Optional.empty(),
                         TupleDomain.all(),
                         Optional.empty(),
+                        Optional.empty(),
                         false))
                 .orElse(null);
     }
@@ -231,9 +234,14 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
-    /** Describes the scan as a {@link SmallScan}, if it is one. */
+    /** Answers a {@link WholeFiles.Question}, or describes a scan as a {@link SmallScan} if it is one. */
     @Override
     public Optional<Object> getInfo(ConnectorSession session, ConnectorTableHandle table) {
+        if (table instanceof WholeFiles.Question(ScanHandle scan)) {
+            Stream<ManifestEntry> unread =
+                    scan.unread(((ResolvedTable.Stored) nameResolver.source(scan)).version(), manifestTree);
+            return scan.wholeFiles().flatMap(whole -> whole.total(unread.iterator()));
+        }
         Optional<SmallScan> small = switch (nameResolver.source(table)) {
             // The estimate reads only a few manifests, where the search for small files might read them all.
             case ResolvedTable.Stored _
@@ -252,7 +260,9 @@ abstract class ReadMetadata implements ConnectorMetadata {
         Statistics known = new Statistics(
                 manifestTree,
                 version.roots(),
-                scan.predicate().isAll() ? Optional.empty() : Optional.of(scan.files(version, TupleDomain.all())));
+                scan.predicate().isAll() && scan.wholeFiles().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(scan.files(version, TupleDomain.all())));
         TableStatistics.Builder statistics = TableStatistics.builder().setRowCount(Estimate.of(known.rows()));
         definitions.handles(version.definition()).forEach(column -> {
             ColumnStatistics figures = known.column(column.field(), column.type());

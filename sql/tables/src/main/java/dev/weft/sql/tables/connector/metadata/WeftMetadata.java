@@ -7,8 +7,11 @@ import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.TableRules;
+import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
@@ -176,12 +179,24 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
+        List<Subtree> unread = write.scan()
+                .orElseThrow()
+                .unread(write.table().current(), manifestTree)
+                .map(ManifestEntry::tree)
+                .toList();
+        // A DELETE has not read the files in which it removes every row.
+        var dropped = new FileChanges(
+                List.of(),
+                DistinctCounts.NONE,
+                manifestTree.files(unread).stream(_ -> true)
+                        .map(ManifestEntry::ref)
+                        .toList());
         committer.change(
                 write.name(),
                 write.table(),
                 TableOperation.CHANGE,
                 write.lease(),
-                Fragments.decode(fragments),
+                FileChanges.union(List.of(Fragments.decode(fragments), dropped)),
                 write.scannedFiles());
     }
 

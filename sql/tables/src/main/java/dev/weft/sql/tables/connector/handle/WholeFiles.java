@@ -1,0 +1,98 @@
+package dev.weft.sql.tables.connector.handle;
+
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.predicate.NullableValue;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.BigintType;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The files that a scan leaves unread, because the manifests prove that all their rows meet the statement's condition, and hold all
+ * that it wants to know of them.
+ *
+ * @param condition all of the statement's condition, and not just a part that saves work
+ * @param figures what the statement wants to know; a deletion wants nothing
+ */
+public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures) {
+    public enum Kind {
+        COUNT,
+        MIN,
+        MAX
+    }
+
+    /** @param column is absent for the count of rows */
+    public record Figure(Kind kind, Optional<WeftColumn> column) {
+        private boolean isKnownOf(ManifestEntry entry) {
+            return column.isEmpty()
+                    || (entry.columns().get(column.get().field()) instanceof ColumnSummary summary && isIn(summary));
+        }
+
+        private boolean isIn(ColumnSummary summary) {
+            return switch (kind) {
+                case COUNT -> true;
+                case MIN -> summary.knowsMin(column.orElseThrow().type());
+                case MAX -> summary.knowsMax(column.orElseThrow().type());
+            };
+        }
+
+        private NullableValue of(long rows, Map<String, ColumnSummary> summaries) {
+            if (column.isEmpty()) {
+                return NullableValue.of(BigintType.BIGINT, rows);
+            }
+            ColumnSummary summary =
+                    Objects.requireNonNull(summaries.get(column.get().field()));
+            return switch (kind) {
+                case COUNT -> NullableValue.of(BigintType.BIGINT, summary.values());
+                case MIN -> summary.lowerBound(column.get().type());
+                case MAX -> summary.upperBound(column.get().type());
+            };
+        }
+    }
+
+    /** The handle by which the planner asks for the {@link Totals} of the files that a scan leaves unread. */
+    public record Question(ScanHandle scan) implements ConnectorTableHandle {}
+
+    /** @param values one for each figure */
+    public record Totals(long rows, List<NullableValue> values) {}
+
+    /** Whether an entry is such a file, or a manifest that speaks for all the files below it. */
+    public boolean includes(ManifestEntry entry) {
+        return !condition.isNone()
+                && figures.stream().allMatch(figure -> figure.isKnownOf(entry))
+                && condition.getDomains().orElseThrow().entrySet().stream()
+                        .allMatch(
+                                wanted -> entry.columns().get(wanted.getKey().field()) instanceof ColumnSummary summary
+                                        && summary.liesWithin(wanted.getValue()));
+    }
+
+    /** Adds up entries that this {@link #includes}. The result is empty if they have no rows. */
+    public Optional<Totals> total(Iterator<ManifestEntry> entries) {
+        List<String> fields = figures.stream()
+                .flatMap(figure -> figure.column().stream())
+                .map(WeftColumn::field)
+                .distinct()
+                .toList();
+        long rows = 0;
+        Map<String, ColumnSummary> summaries = new HashMap<>();
+        while (entries.hasNext()) {
+            ManifestEntry entry = entries.next();
+            rows += entry.tree().rows();
+            for (String field : fields) {
+                summaries.merge(field, Objects.requireNonNull(entry.columns().get(field)), ColumnSummary::merge);
+            }
+        }
+        return rows == 0 ? Optional.empty() : Optional.of(totals(rows, summaries));
+    }
+
+    private Totals totals(long rows, Map<String, ColumnSummary> summaries) {
+        return new Totals(
+                rows, figures.stream().map(figure -> figure.of(rows, summaries)).toList());
+    }
+}
