@@ -103,6 +103,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Runs on one machine](runs-on-one-machine.md) and [on real machines](runs-on-real-machines.md), and [their files](runs/README.md) | Every run of the benchmarks |
 | [Integers on the wire](integers-on-the-wire.md) | A grid that needs no state, Rice's code, and how coarse a sum may be |
 | [8-bit training on real machines](eight-bits-on-real-machines.md) | What 100 nodes gained |
+| [400 and 1,000 nodes](four-hundred-and-a-thousand.md) | What the main job does at full size |
 | [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
 
 ## Words
