@@ -51,3 +51,11 @@ We did not slow a real link or disk, so the new limit for links is not shown to 
 `rack` repeated its second run, and one worker was killed and started again. The new attempt opened within a second, on 24 nodes, and the worker joined it after 31 s. Version 213 had the quiet run's fingerprint.
 **But the statement took 311 s against 242, which is 78%, and the target is 95%.** The last commit was 42 iterations old, which alone is about 48 s. The job also shifted its shares five times after the rejoining one, so they have not quite settled.
 A job that has seen no fault commits seldom, and that is what to change next.
+
+## Real slow links and disks
+
+One machine has neither, and never showed the false blame above. So twelve machines of two cores, and one for the gateways, are to answer these:
+
+1. Is a node found whose link is a tenth as fast, or whose disk is slow, and are training and the analysts back within 30 s?
+2. What does a job keep with a kill every five minutes, once it has learned to expect them, when its commits cross real links?
+3. Does an hour of healthy load blame anybody?
