@@ -17,7 +17,8 @@ Three things stayed with the job, since the judge cannot know them.
   We first only accused them, and waited for the verdict. But a job keeps the nodes that it cannot do without, and would have waited a minute for agents that were gone.
 - A link between two workers times out by itself, since no gateway sees it. That is evidence for the inquest.
 
-A sick node is left at the next commit, once the attempt without it has been planned. One that pauses or has a slow link would stretch that commit by its own factor, so it gets 4 s, or a tenth of the unsaved time.
+A sick node is left at the next commit, once the attempt without it has been planned. One that pauses or has a slow link would stretch that commit by its own factor, so it may stand still for 4 s, or a tenth of the unsaved time,
+and take half of that time in all. At first it got only those 4 s, which [threw work away on a real slow link](eight-bits-on-real-machines.md#real-slow-links-and-disks).
 One with a slow disk does not slow the iterations, and is waited for as long as anything moves. An absent node is waited for.
 
 ## Keeping the layout

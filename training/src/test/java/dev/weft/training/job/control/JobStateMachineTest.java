@@ -436,6 +436,24 @@ final class JobStateMachineTest {
         assertThat(world.crew).isEqualTo(world.alive.subList(0, 2));
     }
 
+    @ParameterizedTest(name = "a save of {0} ms")
+    @CsvSource({"8000, true", "100000, false"})
+    void aSaveOverASlowLinkIsWaitedForWhileThatIsCheaperThanTheUnsavedWork(long saveMillis, boolean kept) {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 500;
+        world.commitMillis = 2_000;
+        world.runUntil(() -> world.commits.size() == 3);
+        world.runFor(30_000);
+        world.saveMillis = saveMillis;
+        world.saveMovesMillis = saveMillis;
+        long onset = world.now;
+        world.ailments.put(world.alive.getLast(), Ailment.SLOW_LINK);
+        world.runUntil(() -> world.crew.isEmpty());
+
+        assertThat(world.committed() == world.iteration).isEqualTo(kept);
+        assertThat(world.now - onset).isLessThan(20_000);
+    }
+
     @Test
     void faultsThatComeFasterThanCommitsDoNotStopAllProgress() {
         World world = new World(2, new JobGoal(20, NONE, 0));
