@@ -38,7 +38,7 @@ SELECT id, old.amount AS before, stock.amount AS after FROM stock FOR VERSION AS
 SELECT * FROM stock FOR VERSION AS OF 2;
 > ERROR: Table 'tables_changes.stock' has no version 2; it keeps versions 3 to 5
 SELECT * FROM stock FOR TIMESTAMP AS OF TIMESTAMP '2020-01-01 00:00:00 UTC';
-> ERROR: Name a version by its number, as in FOR VERSION AS OF 3
+> ERROR: Table 'tables_changes.stock' has no version of that time; "stock$versions" lists those that it keeps
 DELETE FROM "stock$versions";
 > ERROR: Table 'tables_changes.stock$versions' is read-only
 
@@ -115,10 +115,7 @@ INSERT INTO events VALUES ('y', 2, 20, 200);
 INSERT INTO events VALUES ('z', 1, 30, 300);
 > changed: 1
 ALTER TABLE events EXECUTE optimize WHERE kind = 1;
-> ERROR: OPTIMIZE takes no WHERE clause
-ALTER TABLE events EXECUTE optimize WHERE a + b = 110;
-> ERROR: Unexpected FilterNode found in plan; probably connector was not able to handle provided WHERE expression
-ALTER TABLE events EXECUTE optimize WHERE false;
+> ERROR: line 1:1: WHERE not supported for procedure OPTIMIZE
 ALTER TABLE events EXECUTE optimize;
 SELECT * FROM events ORDER BY zone;
 > zone | kind | a | b
@@ -127,8 +124,7 @@ SELECT * FROM events ORDER BY zone;
 > z | 1 | 30 | 300
 SELECT operation, row_count, file_count FROM "events$versions" WHERE version >= 4 ORDER BY version;
 > operation | row_count | file_count
-> INSERT | 3 | 3
-> OPTIMIZE | 3 | 1
+> INSERT | 3 | 1
 INSERT INTO nation VALUES (25, 'ATLANTIS', 1);
 > changed: 1
 ALTER TABLE nation EXECUTE optimize;

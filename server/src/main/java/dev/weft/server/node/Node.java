@@ -24,6 +24,8 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
 import dev.weft.sql.tables.audit.AuditLog;
 import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.sql.tables.history.DroppedTables;
+import dev.weft.sql.tables.history.HistoryKeeper;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
@@ -85,6 +87,7 @@ final class Node implements AutoCloseable {
                     () -> Optional.of(SegmentSums.source()), Thread.ofPlatform().daemon()::start);
             cluster.membership().publish(NodesExtension.KERNEL_REPORT, () -> kernel.getNow(Optional.empty()));
         }
+        extensions.add(new DroppedTables(cluster.catalog(), access, retention));
         extensions.add(audit);
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());
@@ -113,7 +116,7 @@ final class Node implements AutoCloseable {
                 cluster,
                 store,
                 access,
-                EngineSettings.of(settings.directory(), listenerSettings, training::isComputing),
+                EngineSettings.of(settings.directory(), listenerSettings, training::isComputing, retention),
                 extensions));
         own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, engine)));
         own(new ThirdCopyService(cluster, store));
@@ -122,6 +125,7 @@ final class Node implements AutoCloseable {
         FullHeapExit.firstTry(engine::stopClients);
         own(SteadyHeap.start());
         if (cluster.self().gateway()) {
+            own(HistoryKeeper.start(cluster.catalog(), store, retention));
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }
         monitor.serving(

@@ -30,6 +30,7 @@ import picocli.CommandLine;
             Peak.class,
             Queries.class,
             Everyday.class,
+            Appends.class,
             Analysts.class,
             Overload.class,
             KernelBenchmark.class,

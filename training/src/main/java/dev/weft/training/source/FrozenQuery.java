@@ -2,6 +2,7 @@ package dev.weft.training.source;
 
 import dev.weft.cluster.base.DataFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * A query with everything fixed that its rows depend on. It is stored as JSON.
@@ -15,6 +16,12 @@ import java.util.List;
  */
 public record FrozenQuery(
         SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis, int format) {
+    /**
+     * A list of files, in a snapshot's own JSON or in that of a record within it. In a user's text, such as a view's, the
+     * quotes would be escaped more often.
+     */
+    private static final Pattern FILE_LIST = Pattern.compile(",(\\\\?)\"roots\\1\":\\[[^\\]]*]");
+
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
         this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT);
     }
@@ -27,6 +34,15 @@ public record FrozenQuery(
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
         return new FrozenQuery(other, snapshot, files, tables, timeMillis, format);
+    }
+
+    /** Whether the tables of both hold the same rows, though their files may have been merged in between. */
+    public boolean hasSameTablesAs(FrozenQuery other) {
+        return snapshot.equals(other.snapshot) || withoutFiles(snapshot).equals(withoutFiles(other.snapshot));
+    }
+
+    private static String withoutFiles(String snapshot) {
+        return FILE_LIST.matcher(snapshot).replaceAll("");
     }
 
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */

@@ -43,7 +43,7 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
 
     /** Whether two recipes train and check alike, on the same rows, so that their held-out losses can be compared. */
     public boolean isSameCourseAs(TrainingRecipe other) {
-        return source.snapshot().equals(other.source.snapshot())
+        return source.hasSameTablesAs(other.source)
                 && model.definition().program().equals(other.model.definition().program())
                 && model.options().learningRate() == other.model.options().learningRate()
                 && model.options().optimization().equals(other.model.options().optimization())

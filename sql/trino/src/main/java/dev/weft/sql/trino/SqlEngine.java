@@ -158,6 +158,7 @@ public final class SqlEngine implements AutoCloseable {
                 functions,
                 Set.of(commands.procedure()),
                 access,
+                settings.retention(),
                 settings.listeners()::internalAddress)));
 
         RowExpressions expressions = new CompiledExpressions(engine.trino);

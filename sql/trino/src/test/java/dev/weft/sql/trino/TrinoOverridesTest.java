@@ -27,6 +27,7 @@ import java.lang.reflect.ParameterizedType;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +62,7 @@ final class TrinoOverridesTest {
                 node,
                 store,
                 new Access(node.catalog(), false),
-                EngineSettings.of(directory, plainHttp, () -> false),
+                EngineSettings.of(directory, plainHttp, () -> false, Duration.ZERO),
                 List.of());
         trino = engine.part(Injector.class);
     }

@@ -71,6 +71,33 @@ final class RightsTest {
     }
 
     @Test
+    void aDroppedTableReturnsOnlyToItsOwnerAndWithNoGrantToALaterUserOfTheSameName() {
+        Sql keeper = user("keeper");
+        Sql guest = user("old_guest");
+        user("passing");
+        run(admin, "CREATE SCHEMA attic", "GRANT CREATE ON SCHEMA attic TO keeper, old_guest");
+        run(
+                keeper,
+                "CREATE TABLE attic.kept AS SELECT 7 x",
+                "GRANT SELECT ON attic.kept TO old_guest, passing",
+                "DROP TABLE attic.kept");
+        admin.run("DROP USER passing");
+        Sql namesake = user("passing");
+
+        assertThat(guest.rows("TABLE system.dropped_tables")).isEmpty();
+        assertThatThrownBy(() -> guest.run("UNDROP TABLE attic.kept")).hasMessageContaining("No dropped table");
+        keeper.run("UNDROP TABLE attic.kept");
+        assertThat(guest.column("TABLE attic.kept")).containsExactly(7);
+        denied(namesake, "TABLE attic.kept");
+
+        run(admin, "DROP SCHEMA attic CASCADE", "DROP USER keeper");
+        assertThat(user("keeper").rows("TABLE system.dropped_tables")).isEmpty();
+        run(admin, "CREATE SCHEMA attic", "UNDROP TABLE attic.kept");
+        assertThat(admin.rows("SHOW GRANTS ON attic.kept")).noneMatch(row -> row.contains("keeper"));
+        admin.run("DROP SCHEMA attic CASCADE");
+    }
+
+    @Test
     void aListingPassesOverWhatAServiceKeepsForOthers() throws IOException {
         try (var service = new ViewService()) {
             service.listOthersObjects();

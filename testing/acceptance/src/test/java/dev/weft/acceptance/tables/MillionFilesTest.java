@@ -28,7 +28,6 @@ import dev.weft.store.node.StoreNode;
 import io.trino.spi.connector.SchemaTableName;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -69,7 +68,7 @@ final class MillionFilesTest {
         }
     }
 
-    /** All entries name the same file, and have the summaries of a wide table. Together they are larger than the heap. */
+    /** The files are copies of one, and their entries have the summaries of a wide table. Together those are larger than the heap. */
     @Test
     void optimizeMergesMoreFilesThanTheHeapCouldList(@TempDir Path directory) {
         try (LocalCluster cluster = LocalCluster.of(1).javaOptions("-Xmx512m").start();
@@ -81,11 +80,14 @@ final class MillionFilesTest {
                     .boxed()
                     .collect(Collectors.toMap(
                             column -> "c" + column, _ -> ColumnSummary.between(BIGINT, 1L, 2L, 1, 0, 8)));
-            addFiles(
-                    cluster,
-                    directory,
-                    ports.first(),
-                    (_, _) -> Collections.nCopies(9_999, ManifestEntry.ofFile(file, 1, 0, wide)));
+            addFiles(cluster, directory, ports.first(), (store, open) -> {
+                byte[] bytes = store.readAll(file);
+                return IntStream.range(0, 9_999)
+                        .parallel()
+                        .mapToObj(_ -> store.write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(bytes)))
+                        .map(copy -> ManifestEntry.ofFile(copy.ref(), 1, 0, wide))
+                        .toList();
+            });
 
             sql.execute("ALTER TABLE readings EXECUTE optimize");
 

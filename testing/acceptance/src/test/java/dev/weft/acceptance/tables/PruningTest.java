@@ -32,15 +32,21 @@ final class PruningTest {
         sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
         sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
 
+        assertThat(Footprint.of(sql, "SELECT count(*) FROM bucketed WHERE custkey = 370")
+                        .splits())
+                .as("its bucket, and the one file of each append")
+                .isLessThanOrEqualTo(3);
+        sql.execute("ALTER TABLE bucketed EXECUTE optimize");
+
         Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM bucketed WHERE custkey = 370");
 
         assertThat(lookup.answer())
                 .isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
         assertThat(lookup.nodes()).isEqualTo(1);
-        assertThat(lookup.splits()).as("one file of each write").isEqualTo(3);
+        assertThat(lookup.splits()).isOne();
         assertThat(sql.longValue("SELECT max(row_count) FROM \"bucketed$files\""))
                 .as("rows in each such file")
-                .isLessThan(15_000 / 10);
+                .isLessThan(3 * 15_000 / 10);
         assertThat(lookup.rowsRead())
                 .as("the engine sees only the rows with the key")
                 .isEqualTo(lookup.answer());
@@ -73,8 +79,8 @@ final class PruningTest {
         assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(86L, 1, 1, 1));
         assertThat(sql.execute("UPDATE days SET c9 = 0 WHERE day IN (77, 78)")).isEqualTo(2);
         sql.execute("ALTER TABLE days EXECUTE optimize");
-        assertThat(sql.rows("SELECT operation, file_count FROM \"days$versions\" WHERE version = 3"))
-                .containsExactly(List.of("OPTIMIZE", 400L));
+        assertThat(sql.rows("SELECT operation, file_count FROM \"days$versions\" WHERE version > 1"))
+                .containsExactly(List.of("CHANGE", 400L));
         assertThat(Footprint.of(sql, lookup)).isEqualTo(new Footprint(0L, 1, 1, 1));
         assertThat(sql.longValue("SELECT sum(c0) FROM days")).isEqualTo(400 * 401 / 2);
     }

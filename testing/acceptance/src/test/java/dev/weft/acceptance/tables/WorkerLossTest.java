@@ -74,7 +74,7 @@ final class WorkerLossTest {
     }
 
     @Test
-    void optimizeIsRestartedToo() {
+    void optimizeOutlastsASilentWorker() {
         sql.execute("CREATE TABLE crumbs (n bigint) WITH (bucketed_by = ARRAY['n'], bucket_count = 8)");
         sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(1, 100))");
         sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(101, 200))");
@@ -86,9 +86,7 @@ final class WorkerLossTest {
         }
         cluster.awaitHealthy();
 
-        assertThat(tasksOnWorkers("query = 'ALTER TABLE crumbs EXECUTE optimize' AND task_id NOT LIKE '%.0'"))
-                .as("tasks of a second attempt")
-                .isPositive();
+        assertThat(sql.column("SELECT bucket FROM \"crumbs$files\"")).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
         assertThat(sql.rows("SELECT count(*), sum(n) FROM crumbs")).containsExactly(List.of(200L, 20_100L));
     }
 

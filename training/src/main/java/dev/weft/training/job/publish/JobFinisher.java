@@ -341,8 +341,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         private Optional<String> compareOnEarlierRows(Version result, Version published) {
             TrainingRecipe earlier = Versions.recipeOf(snapshot, model, published);
             Function<Version, Float> onEarlier;
-            if (scansAllRows()
-                    && earlier.source().snapshot().equals(recipe.source().snapshot())) {
+            if (scansAllRows() && earlier.source().hasSameTablesAs(recipe.source())) {
                 onEarlier = version -> lossOfAllRows(earlier, version);
             } else {
                 FileRef rows = validator.heldOutRows(earlier, published.heldOut(), lease);

@@ -4,6 +4,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.ContentAge;
+import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.store.FileRef;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.training.job.records.Jobs;
@@ -48,6 +49,7 @@ public record BackupListing(
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()
                 .filter(entry -> !isOfTheCluster(entry.key()))
+                .filter(TableHistory.backedUp(snapshot))
                 .map(entry -> ContentAge.backedUp(snapshot, entry))
                 .toList();
         Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()

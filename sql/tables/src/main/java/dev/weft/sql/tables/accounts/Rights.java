@@ -37,6 +37,9 @@ public record Rights(
     /** Stands for the catalog {@code weft}, which has no record of its own. */
     public static final String CATALOG = "catalog/weft";
 
+    /** The prefix of the tables that were dropped. Their grants allow nothing, and are only kept up to date for their return. */
+    public static final String DROPPED = "dropped/";
+
     private static final String PREFIX = "rights/";
     private static final int FORMAT = 1;
     private static final Rights NONE = new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty());
@@ -61,6 +64,7 @@ public record Rights(
         for (Entry entry : snapshot.scan(key(objectPrefix))) {
             found.put(entry.key().substring(PREFIX.length()), entry.as(Rights.class));
         }
+        found.keySet().removeIf(object -> object.startsWith(DROPPED));
         return found;
     }
 
@@ -142,12 +146,14 @@ public record Rights(
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
+        move(change, from, to, of(change.snapshot(), from).owner);
+    }
+
+    public static void move(Transaction.Builder change, String from, String to, Optional<String> owner) {
         Rights old = of(change.snapshot(), from);
         change.requireUnchanged(key(from))
                 .delete(key(from))
-                .put(
-                        key(to),
-                        new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants, Optional.empty()));
+                .put(key(to), new Rights(FORMAT, owner, change.snapshot().revision(), old.grants, Optional.empty()));
     }
 
     /**
@@ -168,9 +174,9 @@ public record Rights(
         return change.delete(key(object));
     }
 
-    /** Ends the rights of all objects whose keys have the prefix. */
-    public static void endUnder(Transaction.Builder change, String objectPrefix) {
-        change.deleteUnder(key(objectPrefix));
+    /** Moves the rights of all objects whose keys have one prefix, as they are, to another. */
+    public static void moveUnder(Transaction.Builder change, String from, String to) {
+        change.moveUnder(key(from), key(to));
     }
 
     /** Sets what each of some users and roles has been granted. */

@@ -36,6 +36,9 @@ public final class CatalogQuota {
      */
     private static final long BYTES_MAX = Heap.BYTES / 32;
 
+    /** The most that dropped tables may take besides. They are charged to nobody, and the oldest go when there are more. */
+    public static final long DROPPED_BYTES_MAX = BYTES_MAX / 8;
+
     private static final long RECORD_BYTES_MAX = 1 << 20;
     private static final int KEY_LENGTH_MAX = 2048;
 
@@ -81,6 +84,14 @@ public final class CatalogQuota {
                 }
             });
         }
+    }
+
+    /** What a dropped table takes in the catalog, with its rights and its earlier versions. */
+    public static long bytesOf(Snapshot snapshot, DroppedTable dropped) {
+        return size(entries(snapshot, Stream.of(dropped.key(), Rights.key(dropped.key()))).stream())
+                + (dropped.relation() instanceof Relation.Table table
+                        ? bytes(snapshot.scan(Tables.historyPrefix(table)))
+                        : 0);
     }
 
     private static void requireModest(Entry entry, Optional<Entry> old) {
@@ -131,8 +142,11 @@ public final class CatalogQuota {
     }
 
     private static long bytes(List<Entry> entries) {
-        return entries.stream()
-                .mapToLong(entry -> RECORD_OVERHEAD_BYTES
+        return size(entries.stream().filter(entry -> !DroppedTable.owns(entry.key())));
+    }
+
+    private static long size(Stream<Entry> entries) {
+        return entries.mapToLong(entry -> RECORD_OVERHEAD_BYTES
                         + entry.key().length()
                         + entry.json().length())
                 .sum();

@@ -1,25 +1,27 @@
 package dev.weft.sql.tables.catalog;
 
-import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import static io.trino.spi.StandardErrorCode.USER_CANCELED;
 
+import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.TooManyConflicts;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.FileRemoval;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
-import dev.weft.sql.tables.catalog.manifest.TreeDifference;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
@@ -27,10 +29,8 @@ import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -39,14 +39,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns a statement's changes into manifests and one record in the catalog. */
 public final class TableCommitter {
     /** How long to wait for a majority, which covers an election or a gateway's restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private static final int MERGE_ATTEMPTS = 3;
+    private static final Predicate<ManifestEntry> UNFINISHED = entry -> entry.unfinished() > 0;
 
     private final Catalog catalog;
     private final Store store;
@@ -106,7 +110,7 @@ public final class TableCommitter {
     /**
      * Commits a new version of a table. There are two kinds of conflict: the statement removes a file that another
      * commit has removed, or it is a {@link TableOperation#CHANGE} that would no longer read the same files because of
-     * a commit since it began.
+     * a commit since it began. A merge is neither.
      *
      * @param seen the table as the statement saw it
      * @param scanned passes the files that the statement reads, which include those that it removes
@@ -118,51 +122,118 @@ public final class TableCommitter {
             Lease lease,
             FileChanges changes,
             Predicate<ManifestEntry> scanned) {
-        Set<FileRef> removed = Set.copyOf(changes.removed());
-        commit(name, seen, operation, lease, changes, new Removal(removed.size(), _ -> removed::contains), scanned);
-    }
-
-    /**
-     * Commits new files in the place of all that a filter passes in the table as the statement saw it. It makes no list of those, since
-     * they may be millions.
-     *
-     * @return how many they were
-     */
-    public long optimize(
-            SchemaTableName name, Table seen, Lease lease, FileChanges written, Predicate<ManifestEntry> merged) {
-        LongSummaryStatistics read = manifestTree.files(seen.current().roots()).stream(merged)
-                .mapToLong(file -> file.tree().rows())
-                .summaryStatistics();
-        if (read.getSum()
-                != written.added().stream()
-                        .mapToLong(entry -> entry.tree().rows())
-                        .sum()) {
-            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
-        }
-        var removal = new Removal(
-                read.getCount(),
-                now -> Predicate.not(difference(seen, now, merged).added()::contains));
-        commit(name, seen, TableOperation.OPTIMIZE, lease, written, removal, merged);
-        return read.getCount();
-    }
-
-    /** @param among tells, of the scanned files of the table as it is now, which ones go */
-    private record Removal(long files, Function<Table, Predicate<FileRef>> among) {}
-
-    private void commit(
-            SchemaTableName name,
-            Table seen,
-            TableOperation operation,
-            Lease lease,
-            FileChanges changes,
-            Removal removal,
-            Predicate<ManifestEntry> scanned) {
-        if (changes.added().isEmpty() && removal.files() == 0) {
+        if (changes.added().isEmpty() && changes.removed().isEmpty()) {
             return;
         }
         TreeWriter writer = writer(seen, lease);
         List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
-        Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
+        var removal = new FileRemoval(writer);
+        commit(name, seen, writer, (change, table, before) -> {
+            List<Entry> merges =
+                    operation == TableOperation.INSERT ? List.of() : RecentMerge.since(change.snapshot(), seen);
+            if (operation == TableOperation.CHANGE
+                    && new RivalChanges(store, manifestTree, scanned).areBetween(seen, merges, table)) {
+                throw conflict(name);
+            }
+            var undo = new MergeUndo(store, manifestTree, changes.removed(), merges);
+            Predicate<ManifestEntry> among = merges.isEmpty() ? scanned : scanned.or(UNFINISHED);
+            List<Subtree> roots = new ArrayList<>(removal.without(before, undo.toRemove(), among)
+                    // A merge may have made a finished file of which the statement would read nothing.
+                    .or(() -> merges.isEmpty()
+                            ? Optional.empty()
+                            : new FileRemoval(writer).without(before, undo.toRemove(), _ -> true))
+                    .orElseThrow(() -> conflict(name)));
+            if (!undo.toRestore().isEmpty()) {
+                roots.add(writer.build(undo.toRestore(), writer.distinctIn(before)));
+            }
+            roots.addAll(added);
+            undo.record(change);
+            TableRules.commit(
+                    lease.guardAndEnd(change),
+                    name,
+                    table,
+                    operation,
+                    Instant.now(),
+                    table.current().definition(),
+                    roots);
+        });
+    }
+
+    /**
+     * Puts merged files in the place of their inputs, without making a version. A step is left out if the table has lost one of its inputs.
+     *
+     * @param steps each adds files that hold the rows of the unfinished files that it removes
+     * @return the steps that were committed
+     */
+    public List<FileChanges> merge(SchemaTableName name, Table seen, Lease lease, List<FileChanges> steps) {
+        for (int attempt = 0; attempt < MERGE_ATTEMPTS; attempt++) {
+            try (PinnedSnapshot pin = store.pin()) {
+                Table table = TableRules.stillThere(pin.snapshot(), name, seen);
+                List<FileChanges> possible = withAllInputs(table, steps);
+                if (possible.isEmpty() || tryMerge(name, seen, table.current().roots(), lease, possible)) {
+                    return possible;
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private List<FileChanges> withAllInputs(Table table, List<FileChanges> steps) {
+        Set<FileRef> missing =
+                steps.stream().flatMap(step -> step.removed().stream()).collect(Collectors.toCollection(HashSet::new));
+        manifestTree.files(table.current().roots()).stream(UNFINISHED)
+                .takeWhile(_ -> !missing.isEmpty())
+                .forEach(file -> missing.remove(file.ref()));
+        return steps.stream()
+                .filter(step -> step.removed().stream().noneMatch(missing::contains))
+                .toList();
+    }
+
+    private boolean tryMerge(
+            SchemaTableName name, Table seen, List<Subtree> recent, Lease lease, List<FileChanges> steps) {
+        FileChanges all = FileChanges.union(steps);
+        Set<FileRef> inputs = Set.copyOf(all.removed());
+        Preconditions.checkArgument(inputs.size() == all.removed().size(), "A file cannot be merged twice");
+        TreeWriter writer = writer(seen, lease);
+        List<Subtree> added = newRoots(writer, seen.current().definition(), all);
+        FileRef stepsFile = RecentMerge.write(
+                store, lease, steps.stream().map(this::namesIn).toList());
+        var removal = new FileRemoval(writer);
+        // Most manifests are rewritten here, where no statement waits for it.
+        if (removal.without(recent, inputs, UNFINISHED).isEmpty()) {
+            return false;
+        }
+        AtomicBoolean merged = new AtomicBoolean();
+        commit(name, seen, writer, (change, table, before) -> {
+            Optional<List<Subtree>> kept = removal.without(before, inputs, UNFINISHED);
+            merged.set(kept.isPresent()
+                    && table.current().definition().equals(seen.current().definition()));
+            if (merged.get()) {
+                List<Subtree> roots = Stream.concat(kept.orElseThrow().stream(), added.stream())
+                        .toList();
+                TableRules.replaceFiles(lease.guardAndEnd(change), name, table, roots);
+                new RecentMerge(table.current().number(), table.current().roots(), roots, stepsFile, Set.of())
+                        .append(change, table);
+            }
+        });
+        return merged.get();
+    }
+
+    private RecentMerge.Step namesIn(FileChanges step) {
+        List<Subtree> outputs = step.added().stream().map(ManifestEntry::tree).toList();
+        return new RecentMerge.Step(
+                step.removed(),
+                manifestTree.files(outputs).stream(_ -> true)
+                        .map(ManifestEntry::ref)
+                        .toList());
+    }
+
+    private interface Edit {
+        /** @param roots list the same files as the table's own, but may be fewer */
+        void apply(Transaction.Builder change, Table table, List<Subtree> roots);
+    }
+
+    private void commit(SchemaTableName name, Table seen, TreeWriter writer, Edit edit) {
         // Those who queue behind a commit that waits for a majority are waiting for it too.
         Deadline deadline = Deadline.after(PATIENCE);
         Runnable endTurn = awaitTurn(turns.get(seen.id()), deadline);
@@ -172,36 +243,22 @@ public final class TableCommitter {
             Consumer<Transaction.Builder> rule = change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 List<Subtree> before = table.current().roots();
-                List<Subtree> roots = new ArrayList<>();
-                Predicate<FileRef> removed = removal.among().apply(table);
-                for (Subtree root : merger.map(merge -> merge.applyTo(before)).orElse(before)) {
-                    Optional<Subtree> kept = removal.files() == 0
-                            ? Optional.of(root)
-                            : rewritten.computeIfAbsent(root, _ -> writer.without(root, removed, scanned));
-                    kept.ifPresent(roots::add);
-                }
-                boolean removedTwice = roots.stream().mapToLong(Subtree::files).sum()
-                        != table.current().files() - removal.files();
-                if (removedTwice || (operation == TableOperation.CHANGE && isOvertaken(seen, table, scanned))) {
-                    throw new TrinoException(
-                            TRANSACTION_CONFLICT,
-                            "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
-                                    .formatted(name));
-                }
-                roots.addAll(added);
-                TableRules.commit(
-                        lease.guardAndEnd(change),
-                        name,
+                edit.apply(
+                        change,
                         table,
-                        operation,
-                        Instant.now(),
-                        table.current().definition(),
-                        roots);
+                        merger.map(merge -> merge.applyTo(before)).orElse(before));
             };
             LongWait.givingUp(endTurn, () -> apply(deadline, rule));
         } finally {
             endTurn.run();
         }
+    }
+
+    private static TrinoException conflict(SchemaTableName name) {
+        return new TrinoException(
+                TRANSACTION_CONFLICT,
+                "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
+                        .formatted(name));
     }
 
     /**
@@ -226,17 +283,38 @@ public final class TableCommitter {
     }
 
     /**
-     * Whether a later commit has changed the files that the statement read. Inserts alone do not count: they read
-     * nothing of the table, so they can be taken to have come afterwards.
+     * Gives up lost files and manifests without reading them, and with them the table's history, which may name them too.
+     *
+     * @return how many rows the table has lost
      */
-    private boolean isOvertaken(Table seen, Table now, Predicate<ManifestEntry> scanned) {
-        return now.changedAt() > seen.current().number()
-                && !difference(seen, now, scanned).isEmpty();
-    }
-
-    private TreeDifference difference(Table seen, Table now, Predicate<ManifestEntry> filter) {
-        return TreeDifference.between(
-                manifestTree, seen.current().roots(), now.current().roots(), filter);
+    public long writeOff(SchemaTableName name, Table seen, Set<FileRef> lost) {
+        AtomicLong rows = new AtomicLong();
+        try (OpenLease open = store.openLease("writing off files of " + name)) {
+            TreeWriter writer = writer(seen, open.lease());
+            apply(change -> {
+                Table table = TableRules.stillThere(change.snapshot(), name, seen);
+                TableVersion old = table.current();
+                List<Subtree> roots = old.roots().stream()
+                        .flatMap(root -> writer.without(root, lost::contains, _ -> true).stream())
+                        .toList();
+                rows.set(old.rows() - roots.stream().mapToLong(Subtree::rows).sum());
+                if (!roots.equals(old.roots())) {
+                    TableRules.commit(
+                            open.lease().guardAndEnd(change),
+                            name,
+                            table,
+                            TableOperation.CHANGE,
+                            Instant.now(),
+                            old.definition(),
+                            roots);
+                }
+                change.requireUnchanged(Tables.key(name))
+                        .delete(Tables.historyKey(table, old.number()))
+                        .deleteUnder(RecentMerge.prefix(table));
+                TableHistory.forget(change, table);
+            });
+        }
+        return rows.get();
     }
 
     /** Removes every row, and returns how many there were. */

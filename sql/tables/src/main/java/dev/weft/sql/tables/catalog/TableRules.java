@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.StandardErrorCode.SCHEMA_NOT_EMPTY;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
+import com.google.common.collect.Comparators;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -20,6 +21,7 @@ import io.trino.spi.connector.TableNotFoundException;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The changes that can be made to schemas, tables and views. Each is a pure function that adds its conditions and
@@ -42,7 +44,7 @@ public final class TableRules {
         Rights.begin(change, Tables.schemaKey(schema), owner, change.snapshot());
     }
 
-    public static void dropSchema(Transaction.Builder change, String schema, boolean cascade) {
+    public static void dropSchema(Transaction.Builder change, String schema, boolean cascade, Instant now) {
         removeSchema(change, schema);
         Collection<Relation> contents =
                 Tables.relations(change.snapshot(), schema).values();
@@ -50,8 +52,8 @@ public final class TableRules {
             throw new TrinoException(SCHEMA_NOT_EMPTY, "Schema '%s' is not empty".formatted(schema));
         }
         // Naming each record could make the transaction too large.
-        contents.forEach(relation -> dropHistory(change, relation));
-        Rights.endUnder(change.deleteUnder(Tables.prefix(schema)), Tables.prefix(schema));
+        String dropped = DroppedTable.prefix(change, now) + Tables.prefix(schema);
+        Rights.moveUnder(change.moveUnder(Tables.prefix(schema), dropped), Tables.prefix(schema), dropped);
     }
 
     public static void renameSchema(Transaction.Builder change, String from, String to, String owner) {
@@ -73,7 +75,11 @@ public final class TableRules {
                 TableVersion first = created.current();
                 long number = old.current().number() + 1;
                 TableVersion next = new TableVersion(
-                        number, first.committedAt(), TableOperation.REPLACE, first.definition(), first.roots());
+                        number,
+                        notBefore(old, first.committedAt()),
+                        TableOperation.REPLACE,
+                        first.definition(),
+                        first.roots());
                 succeed(change, name, old, new Table(old.id(), number, 0, created.keepVersions(), next));
             }
             default -> throw exists(name);
@@ -111,9 +117,17 @@ public final class TableRules {
             Instant now,
             TableDefinition definition,
             List<Subtree> roots) {
-        TableVersion next = new TableVersion(table.current().number() + 1, now, operation, definition, roots);
+        TableVersion next =
+                new TableVersion(table.current().number() + 1, notBefore(table, now), operation, definition, roots);
         long changedAt = operation.changesRows() ? next.number() : table.changedAt();
         succeed(change, name, table, new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next));
+    }
+
+    /** Gives the current version other files, which hold the same rows. */
+    static void replaceFiles(Transaction.Builder change, SchemaTableName name, Table table, List<Subtree> roots) {
+        TableVersion old = table.current();
+        var same = new TableVersion(old.number(), old.committedAt(), old.operation(), old.definition(), roots);
+        store(change, name, new Table(table.id(), table.definedAt(), table.changedAt(), table.keepVersions(), same));
     }
 
     public static void keepVersions(Transaction.Builder change, SchemaTableName name, Table table, int count) {
@@ -135,41 +149,55 @@ public final class TableRules {
         move(change, from, to);
     }
 
-    public static void drop(Transaction.Builder change, SchemaTableName name) {
-        dropHistory(change, existing(change, name).as(Relation.class));
-        change.delete(Tables.key(name));
-        Rights.end(change, Tables.key(name));
+    public static void dropView(Transaction.Builder change, SchemaTableName name) {
+        Rights.end(change.delete(existing(change, name).key()), Tables.key(name));
     }
 
-    private static void dropHistory(Transaction.Builder change, Relation relation) {
-        if (relation instanceof Table table
-                && change.snapshot().last(Tables.historyPrefix(table)).isPresent()) {
-            change.deleteUnder(Tables.historyPrefix(table));
+    public static void dropTable(Transaction.Builder change, SchemaTableName name, Instant now) {
+        Entry entry = existing(change, name);
+        String dropped = DroppedTable.prefix(change, now) + entry.key();
+        change.delete(entry.key()).put(dropped, entry.as(Relation.class), entry.roots());
+        Rights.move(change, entry.key(), dropped);
+    }
+
+    /** Brings a table back with its history and its grants. If its owner is gone, the given user becomes that. */
+    public static void undrop(Transaction.Builder change, DroppedTable dropped, SchemaTableName name, String user) {
+        requireSchema(change, name);
+        if (Tables.relation(change.snapshot(), name).isPresent()) {
+            throw new TrinoException(
+                    ALREADY_EXISTS,
+                    "A table or view named '%s' already exists; give another name with AS".formatted(name));
         }
+        Entry entry = change.snapshot().get(dropped.key()).orElseThrow();
+        change.requireUnchanged(entry.key())
+                .delete(entry.key())
+                .requireAbsent(Tables.key(name))
+                .put(Tables.key(name), dropped.relation(), entry.roots());
+        Rights.move(
+                change,
+                entry.key(),
+                Tables.key(name),
+                dropped.owner(change.snapshot()).or(() -> Optional.of(user)));
+    }
+
+    /** The gateways' clocks may differ, but a table's versions must be in the order of their times. */
+    private static Instant notBefore(Table table, Instant now) {
+        return Comparators.max(now, table.current().committedAt());
     }
 
     private static void succeed(Transaction.Builder change, SchemaTableName name, Table old, Table next) {
-        if (next.keepVersions() > 1) {
-            change.put(
-                    Tables.historyKey(old, old.current().number()),
-                    old.current(),
-                    old.current().rootNames());
-        }
+        TableVersion replaced = old.current();
+        boolean redefined = !replaced.definition().equals(next.current().definition());
+        change.put(
+                Tables.historyKey(old, replaced.number()),
+                new PastVersion(replaced, next.current().committedAt()).stored(redefined),
+                replaced.rootNames());
         store(change, name, next);
     }
 
-    /**
-     * Writes a table's record, and drops the versions that it no longer keeps. A table's history changes only together
-     * with its own record, so one condition covers both.
-     */
     private static void store(Transaction.Builder change, SchemaTableName name, Table table) {
         change.requireUnchanged(Tables.key(name))
                 .put(Tables.key(name), table, table.current().rootNames());
-        for (Entry old : change.snapshot().scan(Tables.historyPrefix(table))) {
-            if (old.as(TableVersion.class).number() <= table.current().number() - table.keepVersions()) {
-                change.delete(old.key());
-            }
-        }
     }
 
     static void move(Transaction.Builder change, SchemaTableName from, SchemaTableName to) {

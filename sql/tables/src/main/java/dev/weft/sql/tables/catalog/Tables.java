@@ -87,6 +87,17 @@ public final class Tables {
         return relations;
     }
 
+    /** The tables of all schemas. */
+    public static Map<SchemaTableName, Table> all(Snapshot snapshot) {
+        Map<SchemaTableName, Table> tables = new LinkedHashMap<>();
+        for (Entry entry : snapshot.scan(RELATIONS)) {
+            if (entry.as(Relation.class) instanceof Table table) {
+                tables.put(nameOf(entry.key()), table);
+            }
+        }
+        return tables;
+    }
+
     public static Optional<Relation> relation(Snapshot snapshot, SchemaTableName name) {
         return snapshot.get(key(name), Relation.class);
     }
@@ -97,19 +108,6 @@ public final class Tables {
 
     public static Optional<View> view(Snapshot snapshot, SchemaTableName name) {
         return relation(snapshot, name).filter(View.class::isInstance).map(View.class::cast);
-    }
-
-    public static Optional<TableVersion> version(Snapshot snapshot, Table table, long number) {
-        return number == table.current().number()
-                ? Optional.of(table.current())
-                : snapshot.get(historyKey(table, number), TableVersion.class);
-    }
-
-    /** The versions that can still be read, oldest first. */
-    public static List<TableVersion> versions(Snapshot snapshot, Table table) {
-        return Stream.concat(
-                        snapshot.scan(historyPrefix(table), TableVersion.class).stream(), Stream.of(table.current()))
-                .toList();
     }
 
     private static String escape(String name) {

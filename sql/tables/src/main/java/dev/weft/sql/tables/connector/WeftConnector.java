@@ -8,6 +8,9 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.merge.BackgroundMerges;
+import dev.weft.sql.tables.connector.merge.RunningChanges;
+import dev.weft.sql.tables.connector.merge.TableMerger;
 import dev.weft.sql.tables.connector.metadata.TableDefinitions;
 import dev.weft.sql.tables.connector.metadata.WeftMetadata;
 import dev.weft.sql.tables.connector.read.Scans;
@@ -42,6 +45,7 @@ import io.trino.spi.procedure.Procedure;
 import io.trino.spi.session.PropertyMetadata;
 import io.trino.spi.transaction.IsolationLevel;
 import io.trino.spi.type.TypeManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +68,9 @@ public final class WeftConnector implements Connector {
     private final TableCommitter committer;
     private final Scans scans;
     private final Sinks sinks;
+    private final TableMerger merger;
+    private final RunningChanges runningChanges;
+    private final Optional<BackgroundMerges> backgroundMerges;
     private final Access access;
 
     public WeftConnector(
@@ -75,6 +82,7 @@ public final class WeftConnector implements Connector {
             List<TableFunction<?>> functions,
             Set<Procedure> procedures,
             Access access,
+            Duration retention,
             Function<Member, HostAddress> hosts) {
         this.access = access;
         long heapBytes = Runtime.getRuntime().maxMemory();
@@ -86,13 +94,21 @@ public final class WeftConnector implements Connector {
         this.manifestTree = new ManifestTree(store, Math.max(heapBytes / 16, spareBytes));
         this.committer = new TableCommitter(node.catalog(), store, manifestTree);
         this.handleResolver = new HandleResolver(
-                scopes, List.copyOf(providers), List.copyOf(functions), new TableListings(store, manifestTree));
+                scopes,
+                List.copyOf(providers),
+                List.copyOf(functions),
+                new TableListings(store, manifestTree, retention));
         this.scans = new Scans(handleResolver, node.membership(), hosts, store, manifestTree, executor);
         this.sinks = new Sinks(
                 store,
                 manifestTree,
                 executor,
                 Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
+        this.merger = new TableMerger(node, sinks, committer, definitions::handles);
+        this.runningChanges = new RunningChanges(node);
+        this.backgroundMerges = node.self().gateway()
+                ? Optional.of(new BackgroundMerges(node, merger, runningChanges))
+                : Optional.empty();
     }
 
     @Override
@@ -117,7 +133,9 @@ public final class WeftConnector implements Connector {
                 handleResolver.names(transaction, session),
                 definitions,
                 manifestTree,
-                committer);
+                committer,
+                merger,
+                runningChanges);
         return handleResolver.scopes().outcomes().witnessing(metadata);
     }
 
@@ -172,8 +190,7 @@ public final class WeftConnector implements Connector {
 
     @Override
     public Set<TableProcedureMetadata> getTableProcedures() {
-        return Set.of(new TableProcedureMetadata(
-                "OPTIMIZE", TableProcedureExecutionMode.distributedWithFilteringAndRepartitioning(), List.of()));
+        return Set.of(new TableProcedureMetadata("OPTIMIZE", TableProcedureExecutionMode.coordinatorOnly(), List.of()));
     }
 
     @Override
@@ -188,6 +205,8 @@ public final class WeftConnector implements Connector {
 
     @Override
     public void shutdown() {
+        backgroundMerges.ifPresent(BackgroundMerges::close);
+        merger.close();
         executor.shutdownNow();
     }
 

@@ -90,31 +90,85 @@ final class TableCommitterTest {
         long last = written - 1;
         assertThat(list(among(List.of(last)))).containsExactly(files.get(last));
         assertThat(table().current().roots()).hasSizeLessThan(32);
-        assertThat(Tables.versions(node.catalog().snapshot(), table())).hasSize(3);
     }
 
     @Test
-    void optimizeKeepsWhatWasAppendedMeanwhileHoweverTheManifestsWereMerged() {
+    void aMergeMakesNoVersionAndKeepsWhatWasAppendedMeanwhile() {
         change(table(), 1500, List.of());
-        IntStream.range(0, 5).forEach(_ -> insert());
         Table seen = table();
-        files.clear();
+        List<Long> old = List.copyOf(files.keySet());
         IntStream.range(0, 70).forEach(_ -> insert());
+        long version = table().current().number();
 
-        assertThat(optimize(seen)).isEqualTo(1505);
+        assertThat(join(seen, List.of(old))).isOne();
 
-        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrderElementsOf(files.values());
-        assertThat(table().current().rows()).isEqualTo(1575);
+        assertThat(table().current().number()).isEqualTo(version);
+        assertThat(table().current().files()).isEqualTo(71);
+        assertThat(table().current().rows()).isEqualTo(1570);
     }
 
     @Test
-    void optimizeFailsIfOneOfItsFilesWasRewrittenMeanwhile() {
-        change(table(), 1500, List.of());
+    void aMergeLeavesOutOnlyTheStepWhoseFileWasRewrittenMeanwhile() {
+        change(table(), 6, List.of());
         Table seen = table();
-        change(seen, 1, List.of(700L));
+        FileRef rewritten = files.get(1L);
+        change(seen, 0, List.of(1L));
+        files.put(1L, rewritten);
 
-        assertThatThrownBy(() -> optimize(seen)).hasMessageContaining("changed the same files");
-        assertThat(table().current().files()).isEqualTo(1500);
+        assertThat(join(seen, List.of(List.of(0L, 1L, 2L), List.of(3L, 4L, 5L))))
+                .isOne();
+
+        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrder(files.get(0L), files.get(2L), files.get(7L));
+    }
+
+    @Test
+    void aChangeUndoesTheMergesOfItsFilesAndNoOthers() {
+        change(table(), 6, List.of());
+        Table seen = table();
+        join(seen, List.of(List.of(0L, 1L), List.of(2L, 3L), List.of(4L, 5L)));
+        insert();
+        join(seen, List.of(List.of(6L, 7L, 9L)));
+
+        change(seen, 0, List.of(0L));
+        assertThat(list(TupleDomain.all()))
+                .containsExactlyInAnyOrder(files.get(1L), files.get(7L), files.get(8L), files.get(9L));
+
+        // Neither the first change nor what it has undone stands in the way of another that saw the same files.
+        change(seen, 0, List.of(1L, 4L));
+        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrder(files.get(5L), files.get(7L), files.get(9L));
+    }
+
+    @Test
+    void aMergeHidesNoConflictBetweenTwoChanges() {
+        change(table(), 2, List.of());
+        Table seen = table();
+        merge(seen);
+        join(seen, List.of(List.of(0L, 1L, 2L)));
+
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
+    }
+
+    @Test
+    void norDoesAMergeThatTheOtherChangeHasUndone() {
+        change(table(), 2, List.of());
+        Table seen = table();
+        join(seen, List.of(List.of(0L, 1L)));
+        change(seen, 0, List.of(0L));
+
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
+    }
+
+    @Test
+    void lostFilesAreWrittenOffUnreadWithTheHistory() {
+        change(table(), 3, List.of());
+        FileRef manifest = table().current().roots().getFirst().ref();
+        change(table(), 2, List.of());
+
+        assertThat(committer.writeOff(NAME, table(), Set.of(manifest, files.get(3L))))
+                .isEqualTo(4);
+
+        assertThat(list(TupleDomain.all())).containsExactly(files.get(4L));
+        assertThat(node.catalog().snapshot().scan(Tables.HISTORY)).isEmpty();
     }
 
     @Test
@@ -220,16 +274,6 @@ final class TableCommitterTest {
     }
 
     @Test
-    void droppingATableLetsGoOfEveryVersion() {
-        change(table(), 1, List.of());
-        change(table(), 1, List.of());
-
-        committer.apply(change -> TableRules.drop(change, NAME));
-
-        assertThat(node.catalog().snapshot().scan("table")).isEmpty();
-    }
-
-    @Test
     void aWriteWhoseRowsAreAllStoredOutlastsAnElection() {
         AtomicInteger refusals = new AtomicInteger(2);
         Store duringAnElection = Reflection.newProxy(Store.class, (_, method, arguments) -> {
@@ -303,19 +347,20 @@ final class TableCommitterTest {
         change(seen, TableOperation.CHANGE, 1, List.of(), TupleDomain.all());
     }
 
-    /** Merges all of a version's files into one. */
-    private long optimize(Table seen) {
+    /** Merges each list of files into the next file, and returns how many of those steps were committed. */
+    private int join(Table seen, List<List<Long>> inputs) {
         try (OpenLease open = store.openLease("test")) {
-            FileRef merged = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
-                    .ref();
-            files.put(-1L, merged);
-            var entry = ManifestEntry.ofFile(merged, seen.current().rows(), 0, Map.of());
-            return committer.optimize(
-                    NAME,
-                    seen,
-                    open.lease(),
-                    new FileChanges(List.of(entry), DistinctCounts.NONE, List.of()),
-                    _ -> true);
+            List<FileChanges> steps = new ArrayList<>();
+            for (List<Long> step : inputs) {
+                FileRef merged = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
+                        .ref();
+                files.put(written++, merged);
+                steps.add(new FileChanges(
+                        List.of(ManifestEntry.ofFile(merged, step.size(), 0, Map.of())),
+                        DistinctCounts.NONE,
+                        step.stream().map(files::get).toList()));
+            }
+            return committer.merge(NAME, seen, open.lease(), steps).size();
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Trino wants a table procedure's scan to leave exactly one note for its commit, and so fails one that was restarted. Here
- * the latest note counts. Iceberg's lists the files of a fixed snapshot, and Weft's own procedure leaves none.
+ * the latest note counts. Iceberg's lists the files of a fixed snapshot.
  */
 public final class RestartableProcedures extends TableExecuteContextManager {
     private final Map<QueryId, TableExecuteContext> contexts = new ConcurrentHashMap<>();

@@ -12,8 +12,30 @@ import java.util.Map;
  * partition values are simply the bounds of those columns.
  *
  * @param columns by field; a column that was added later is absent
+ * @param unfinished how many of its files are small, and did not end because they were full
+ * @param origin means nothing for a manifest
  */
-public record ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<String, ColumnSummary> columns) {
+public record ManifestEntry(
+        Subtree tree,
+        int firstBucket,
+        int lastBucket,
+        Map<String, ColumnSummary> columns,
+        long unfinished,
+        FileOrigin origin) {
+    /** A file of this size is never merged. */
+    public static final long FINISHED_BYTES = 32 << 20;
+
+    /** An entry of whose files nothing more is known. */
+    ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<String, ColumnSummary> columns) {
+        this(
+                tree,
+                firstBucket,
+                lastBucket,
+                columns,
+                tree.ref().manifest() || tree.bytes() < FINISHED_BYTES ? tree.files() : 0,
+                FileOrigin.of(tree.ref()));
+    }
+
     public static ManifestEntry ofFile(FileRef file, long rows, int bucket, Map<String, ColumnSummary> columns) {
         return new ManifestEntry(new Subtree(file, 1, rows, file.size()), bucket, bucket, columns);
     }
@@ -29,7 +51,9 @@ public record ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<S
                 tree,
                 entries.stream().mapToInt(ManifestEntry::firstBucket).min().orElseThrow(),
                 entries.stream().mapToInt(ManifestEntry::lastBucket).max().orElseThrow(),
-                mergeColumns(entries));
+                mergeColumns(entries),
+                entries.stream().mapToLong(ManifestEntry::unfinished).sum(),
+                FileOrigin.of(manifest));
     }
 
     static Map<String, ColumnSummary> mergeColumns(List<ManifestEntry> entries) {
@@ -52,7 +76,7 @@ public record ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<S
 
     /** Roughly how much heap it takes. */
     public int heapBytes() {
-        return 256 + 160 * columns.size();
+        return 320 + 160 * columns.size();
     }
 
     public FileRef ref() {

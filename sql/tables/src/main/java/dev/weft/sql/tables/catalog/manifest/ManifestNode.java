@@ -2,6 +2,7 @@ package dev.weft.sql.tables.catalog.manifest;
 
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
+import com.google.common.base.Enums;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import io.trino.spi.TrinoException;
@@ -27,7 +28,8 @@ import java.util.zip.InflaterInputStream;
  * @param distinct counts the distinct values of everything below; only a root has it
  */
 record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+    private static final int FORMAT_WITHOUT_ORIGINS = 1;
     private static final int NO_KEY = 255;
 
     Manifest encode() {
@@ -46,6 +48,7 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
             }
             for (ManifestEntry entry : entries) {
                 writeEntry(out, entry, fields);
+                writeOrigin(out, entry);
             }
             out.writeInt(distinct.sketches().size());
             for (Map.Entry<String, byte[]> sketch : distinct.sketches().entrySet()) {
@@ -61,7 +64,8 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
 
     static ManifestNode decode(Manifest manifest) {
         ByteArrayInputStream payload = new ByteArrayInputStream(manifest.payload());
-        if (payload.read() != FORMAT) {
+        int format = payload.read();
+        if (format != FORMAT && format != FORMAT_WITHOUT_ORIGINS) {
             throw new TrinoException(NOT_SUPPORTED, "This table was written by a newer version of Weft");
         }
         try (var in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(payload)))) {
@@ -71,7 +75,8 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
             }
             List<ManifestEntry> entries = new ArrayList<>();
             for (FileRef child : manifest.children()) {
-                entries.add(readEntry(in, child, fields));
+                ManifestEntry entry = readEntry(in, child, fields);
+                entries.add(format == FORMAT ? withOrigin(in, entry) : entry);
             }
             Map<String, byte[]> sketches = new HashMap<>();
             for (int left = in.readInt(); left > 0; left--) {
@@ -121,6 +126,25 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
             }
         }
         return new ManifestEntry(tree, firstBucket, lastBucket, Map.copyOf(columns));
+    }
+
+    private static void writeOrigin(DataOutputStream out, ManifestEntry entry) throws IOException {
+        out.writeLong(entry.unfinished());
+        out.writeUTF(entry.origin().kind().name());
+        out.writeLong(entry.origin().version());
+        out.writeLong(entry.origin().lease());
+        out.writeLong(entry.origin().partition());
+        out.writeInt(entry.origin().writes());
+    }
+
+    private static ManifestEntry withOrigin(DataInputStream in, ManifestEntry entry) throws IOException {
+        long unfinished = in.readLong();
+        FileOrigin.Kind kind = Enums.getIfPresent(FileOrigin.Kind.class, in.readUTF())
+                .toJavaUtil()
+                .orElseThrow(() -> new IOException("Unknown kind of file"));
+        var origin = new FileOrigin(kind, in.readLong(), in.readLong(), in.readLong(), in.readInt());
+        return new ManifestEntry(
+                entry.tree(), entry.firstBucket(), entry.lastBucket(), entry.columns(), unfinished, origin);
     }
 
     private static void writeKey(DataOutputStream out, byte[] key) throws IOException {

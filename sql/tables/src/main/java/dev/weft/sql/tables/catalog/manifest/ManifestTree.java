@@ -33,6 +33,14 @@ public final class ManifestTree {
         return new Cursor(roots);
     }
 
+    /** At most how many of the files below some roots are {@linkplain ManifestEntry#unfinished unfinished}. */
+    public long unfinished(List<Subtree> roots) {
+        return roots.stream()
+                .flatMap(root -> read(root.ref()).entries().stream())
+                .mapToLong(ManifestEntry::unfinished)
+                .sum();
+    }
+
     ManifestNode read(FileRef manifest) {
         ManifestNode node = cache.getIfPresent(manifest);
         if (node == null) {

@@ -58,29 +58,28 @@ public final class TreeWriter {
                 .toList();
     }
 
+    public DistinctCounts distinctIn(List<Subtree> roots) {
+        return DistinctCounts.union(roots.stream()
+                .map(root -> manifestTree.read(root.ref()).distinct())
+                .toList());
+    }
+
     public Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
         Map<Integer, List<Subtree>> tiers = roots.stream().collect(Collectors.groupingBy(TreeWriter::tier));
         return tiers.values().stream()
                 .filter(tier -> tier.size() >= ROOTS_PER_TIER)
                 .max(Comparator.comparingInt(List::size))
-                .map(parts -> {
-                    List<ManifestNode> nodes = parts.stream()
-                            .map(part -> manifestTree.read(part.ref()))
-                            .toList();
-                    return new Merger(
-                            parts,
-                            build(
-                                    nodes.stream()
-                                            .flatMap(node -> node.entries().stream())
-                                            .toList(),
-                                    DistinctCounts.union(nodes.stream()
-                                            .map(ManifestNode::distinct)
-                                            .toList())));
-                });
+                .map(parts -> new Merger(
+                        parts,
+                        build(
+                                parts.stream()
+                                        .flatMap(part -> manifestTree.read(part.ref()).entries().stream())
+                                        .toList(),
+                                distinctIn(parts))));
     }
 
     /**
-     * Removes some files from a tree, by rewriting the manifests above them. The result is empty if no file remains.
+     * Removes some files, or whole manifests, from a tree, by rewriting the manifests above them. The result is empty if no file remains.
      *
      * @param filter passes at least those files, and saves reading the rest of the tree
      */
@@ -90,8 +89,11 @@ public final class TreeWriter {
 
     private Optional<ManifestEntry> without(
             ManifestEntry entry, Predicate<FileRef> files, Predicate<ManifestEntry> filter) {
+        if (files.test(entry.ref())) {
+            return Optional.empty();
+        }
         if (!entry.ref().manifest()) {
-            return files.test(entry.ref()) ? Optional.empty() : Optional.of(entry);
+            return Optional.of(entry);
         }
         ManifestNode node = manifestTree.read(entry.ref());
         List<ManifestEntry> kept = node.entries().stream()

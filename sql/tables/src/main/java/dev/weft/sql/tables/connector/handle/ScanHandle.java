@@ -25,7 +25,6 @@ import java.util.stream.Stream;
  * @param predicate only saves work; the engine applies it again
  * @param fields the fields that it reads, once they are known
  * @param wholeFiles the files that it leaves unread, since the manifests answer for them
- * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
         SchemaTableName name,
@@ -33,10 +32,9 @@ public record ScanHandle(
         Optional<String> provider,
         TupleDomain<WeftColumn> predicate,
         Optional<Set<String>> fields,
-        Optional<WholeFiles> wholeFiles,
-        boolean smallFilesOnly)
+        Optional<WholeFiles> wholeFiles)
         implements ConnectorTableHandle {
-    private static final long SMALL_FILE_BYTES = 32 << 20;
+
     /**
      * Reading stubs counts as this many times less work than reading their vectors. Stubs are small, but some of their
      * vectors will be fetched.
@@ -44,19 +42,15 @@ public record ScanHandle(
     private static final int STUB_WORK_DIVISOR = 8;
 
     public ScanHandle where(TupleDomain<WeftColumn> narrower) {
-        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles, smallFilesOnly);
-    }
-
-    public ScanHandle ofSmallFiles() {
-        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, true);
+        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles);
     }
 
     public ScanHandle reading(Set<String> wanted) {
-        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles, smallFilesOnly);
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles);
     }
 
     public ScanHandle without(WholeFiles unread) {
-        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread), smallFilesOnly);
+        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread));
     }
 
     /** Whether the scan asks for rows by their keys. */
@@ -100,10 +94,7 @@ public record ScanHandle(
 
     /** Passes the files that may hold rows of the scan, read or not, and the manifests above them. */
     Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
-        return new FileFilter(table.definition(), predicateWith(joinKeys))
-                .and(entry -> !smallFilesOnly
-                        || entry.ref().manifest()
-                        || entry.tree().bytes() < SMALL_FILE_BYTES);
+        return new FileFilter(table.definition(), predicateWith(joinKeys));
     }
 
     /** The scan's own predicate together with one found later, by field. */

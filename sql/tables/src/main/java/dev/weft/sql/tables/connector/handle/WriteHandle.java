@@ -2,12 +2,12 @@ package dev.weft.sql.tables.connector.handle;
 
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorOutputTableHandle;
-import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
@@ -26,12 +26,9 @@ public record WriteHandle(
         Relation.Table table,
         List<WeftColumn> columns,
         Lease lease,
-        boolean replace,
+        TableOperation operation,
         Optional<ScanHandle> scan)
-        implements ConnectorOutputTableHandle,
-                ConnectorInsertTableHandle,
-                ConnectorMergeTableHandle,
-                ConnectorTableExecuteHandle {
+        implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
     public TableDefinition definition() {
         return table.current().definition();
     }

@@ -31,6 +31,7 @@ import io.trino.spi.connector.ViewNotFoundException;
 import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.PrincipalType;
 import io.trino.spi.security.TrinoPrincipal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -68,7 +69,8 @@ abstract class DefiningMetadata extends ReadMetadata {
     @Override
     public void dropSchema(ConnectorSession session, String schema, boolean cascade) {
         nameResolver.checkWritable(schema);
-        changeAsJudged(Tables.schemaKey(schema), change -> TableRules.dropSchema(change, schema, cascade));
+        changeAsJudged(
+                Tables.schemaKey(schema), change -> TableRules.dropSchema(change, schema, cascade, Instant.now()));
     }
 
     @Override
@@ -109,7 +111,7 @@ abstract class DefiningMetadata extends ReadMetadata {
 
     @Override
     public void dropView(ConnectorSession session, SchemaTableName name) {
-        changeAsJudged(Tables.key(name), change -> TableRules.drop(stillAView(change, name), name));
+        changeAsJudged(Tables.key(name), change -> TableRules.dropView(stillAView(change, name), name));
     }
 
     @Override
@@ -130,7 +132,7 @@ abstract class DefiningMetadata extends ReadMetadata {
 
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle table) {
-        change(table, (change, stored) -> TableRules.drop(change, stored.name()));
+        change(table, (change, stored) -> TableRules.dropTable(change, stored.name(), Instant.now()));
     }
 
     @Override

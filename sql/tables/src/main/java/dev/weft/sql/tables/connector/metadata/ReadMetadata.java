@@ -121,7 +121,8 @@ abstract class ReadMetadata implements ConnectorMetadata {
             SchemaTableName name,
             Optional<ConnectorTableVersion> start,
             Optional<ConnectorTableVersion> end) {
-        OptionalLong version = end.map(asOf -> versionNumber(name, asOf)).orElse(OptionalLong.empty());
+        OptionalLong version =
+                end.map(asOf -> versionNumber(session, name, asOf)).orElse(OptionalLong.empty());
         Optional<ResolvedTable> found = nameResolver.find(name, version);
         if (found.isPresent() && end.isPresent() && version.isEmpty()) {
             throw new TrinoException(NOT_SUPPORTED, "Name a version by its number, as in FOR VERSION AS OF 3");
@@ -134,8 +135,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                                 : Optional.empty(),
                         TupleDomain.all(),
                         Optional.empty(),
-                        Optional.empty(),
-                        false))
+                        Optional.empty()))
                 .orElse(null);
     }
 
@@ -285,10 +285,10 @@ abstract class ReadMetadata implements ConnectorMetadata {
         return schema.map(Stream::of).orElseGet(() -> nameResolver.schemas().stream());
     }
 
-    /** Empty unless the version is named by a number, or by the tag of a model that exists. */
-    private OptionalLong versionNumber(SchemaTableName name, ConnectorTableVersion version) {
-        if (version.getPointerType() != PointerType.TARGET_ID) {
-            return OptionalLong.empty();
+    /** Empty unless the version is named by a number, by a time in the life of a stored table, or by the tag of a model that exists. */
+    private OptionalLong versionNumber(ConnectorSession session, SchemaTableName name, ConnectorTableVersion version) {
+        if (version.getPointerType() == PointerType.TEMPORAL) {
+            return nameResolver.versionAt(name, Moments.epochMillis(session, version));
         }
         if (version.getVersionType() instanceof VarcharType) {
             return nameResolver.versionTagged(name.getSchemaName(), ((Slice) version.getVersion()).toStringUtf8());

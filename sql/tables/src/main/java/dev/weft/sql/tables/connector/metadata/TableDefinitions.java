@@ -127,7 +127,7 @@ public final class TableDefinitions {
         }
     }
 
-    List<WeftColumn> handles(TableDefinition definition) {
+    public List<WeftColumn> handles(TableDefinition definition) {
         return definition.columns().stream()
                 .map(column -> new WeftColumn(column.name(), column.field(), typeOf(column)))
                 .toList();

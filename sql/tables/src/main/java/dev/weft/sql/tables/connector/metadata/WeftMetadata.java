@@ -1,8 +1,10 @@
 package dev.weft.sql.tables.connector.metadata;
 
-import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
-
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -12,9 +14,12 @@ import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.sql.tables.connector.handle.OptimizeHandle;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
+import dev.weft.sql.tables.connector.merge.RunningChanges;
+import dev.weft.sql.tables.connector.merge.TableMerger;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
@@ -22,8 +27,6 @@ import dev.weft.sql.tables.connector.write.Fragments;
 import dev.weft.sql.tables.connector.write.WriterRouting;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import io.airlift.slice.Slice;
-import io.trino.spi.TrinoException;
-import io.trino.spi.connector.BeginTableExecuteResult;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
@@ -46,29 +49,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.FutureTask;
 
 /** The statements that write rows. Each begins by opening a lease for its files, and finishes with one commit. */
 public final class WeftMetadata extends DefiningMetadata {
     private static final WeftColumn ROW_ID =
             new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
 
+    private final TableMerger merger;
+    private final RunningChanges runningChanges;
+
     public WeftMetadata(
             ConnectorScope scope,
             NameResolver nameResolver,
             TableDefinitions definitions,
             ManifestTree manifestTree,
-            TableCommitter committer) {
+            TableCommitter committer,
+            TableMerger merger,
+            RunningChanges runningChanges) {
         super(scope, nameResolver, definitions, manifestTree, committer);
+        this.merger = merger;
+        this.runningChanges = runningChanges;
     }
 
     @Override
     public Optional<ConnectorTableLayout> getNewTableLayout(ConnectorSession session, ConnectorTableMetadata table) {
-        return WriterRouting.layout(TableDefinitions.definition(table));
+        return WriterRouting.layout(TableDefinitions.definition(table), false);
     }
 
     @Override
     public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
-        return WriterRouting.layout(nameResolver.writable(table).version().definition());
+        return WriterRouting.layout(nameResolver.writable(table).version().definition(), true);
     }
 
     @Override
@@ -96,7 +107,8 @@ public final class WeftMetadata extends DefiningMetadata {
         Relation.Table empty = TableDefinitions.emptyTable(table);
         // Refuse now, and not after all the rows are written, if the commit is bound to fail.
         TableRules.createTable(Transaction.on(scope.snapshot()), table.getTable(), empty, replace);
-        return beginWrite(table.getTable(), empty, replace, Optional.empty());
+        return beginWrite(
+                table.getTable(), empty, replace ? TableOperation.REPLACE : TableOperation.CREATE, Optional.empty());
     }
 
     @Override
@@ -109,7 +121,7 @@ public final class WeftMetadata extends DefiningMetadata {
         committer.create(
                 write.name(),
                 write.table(),
-                write.replace(),
+                write.operation() == TableOperation.REPLACE,
                 write.lease(),
                 Fragments.decode(fragments),
                 claim(session, write.name())
@@ -124,7 +136,7 @@ public final class WeftMetadata extends DefiningMetadata {
     public ConnectorInsertTableHandle beginInsert(
             ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
         ResolvedTable.Stored stored = nameResolver.writable(table);
-        return beginWrite(stored.name(), stored.table(), false, Optional.empty());
+        return beginWrite(stored.name(), stored.table(), TableOperation.INSERT, Optional.empty());
     }
 
     @Override
@@ -152,7 +164,8 @@ public final class WeftMetadata extends DefiningMetadata {
 
     @Override
     public ColumnHandle getMergeRowIdColumnHandle(ConnectorSession session, ConnectorTableHandle table) {
-        nameResolver.writable(table);
+        // This is the first that is heard of a change, while it is analysed, and so before it waits in any queue.
+        scope.hold(runningChanges.begin(nameResolver.writable(table).table()));
         return ROW_ID;
     }
 
@@ -168,7 +181,7 @@ public final class WeftMetadata extends DefiningMetadata {
             Map<Integer, Collection<ColumnHandle>> updatedColumns,
             RetryMode retries) {
         ResolvedTable.Stored stored = nameResolver.writable(table);
-        return beginWrite(stored.name(), stored.table(), false, Optional.of((ScanHandle) table));
+        return beginWrite(stored.name(), stored.table(), TableOperation.CHANGE, Optional.of((ScanHandle) table));
     }
 
     @Override
@@ -225,49 +238,35 @@ public final class WeftMetadata extends DefiningMetadata {
             String procedure,
             Map<String, Object> properties,
             RetryMode retries) {
-        ResolvedTable.Stored stored = nameResolver.writable(table);
-        return Optional.of(
-                beginWrite(stored.name(), stored.table(), false, Optional.of(((ScanHandle) table).ofSmallFiles())));
+        nameResolver.writable(table);
+        return Optional.of(new OptimizeHandle((ScanHandle) table));
     }
 
     @Override
-    public Optional<ConnectorTableLayout> getLayoutForTableExecute(
-            ConnectorSession session, ConnectorTableExecuteHandle handle) {
-        return WriterRouting.layout(((WriteHandle) handle).definition());
-    }
-
-    @Override
-    public BeginTableExecuteResult<ConnectorTableExecuteHandle, ConnectorTableHandle> beginTableExecute(
-            ConnectorSession session, ConnectorTableExecuteHandle handle, ConnectorTableHandle source) {
-        if (!((ScanHandle) source).predicate().isAll()) {
-            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE takes no WHERE clause");
+    public Map<String, Long> executeTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle) {
+        ResolvedTable.Stored stored = nameResolver.writable(((OptimizeHandle) handle).table());
+        // On a thread of their own the commits do not count as the statement's. They change no row, so none can leave
+        // its outcome in doubt.
+        var work = new FutureTask<>(() -> merger.optimize(stored.name(), stored.table()));
+        scope.hold(() -> work.cancel(true));
+        Thread.ofPlatform().daemon().name("optimize").start(work);
+        LongWait.announce();
+        try {
+            return Futures.getUnchecked(work);
+        } catch (UncheckedExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw e;
         }
-        return new BeginTableExecuteResult<>(handle, ((WriteHandle) handle).getTableHandle());
-    }
-
-    @Override
-    public Map<String, Long> finishTableExecute(
-            ConnectorSession session,
-            ConnectorTableExecuteHandle handle,
-            Collection<Slice> fragments,
-            List<Object> state) {
-        WriteHandle write = (WriteHandle) handle;
-        FileChanges written = Fragments.decode(fragments);
-        long read = committer.optimize(write.name(), write.table(), write.lease(), written, write.scannedFiles());
-        long files = written.added().stream()
-                .mapToLong(entry -> entry.tree().files())
-                .sum();
-        return Map.of("files_read", read, "files_written", files);
     }
 
     private WriteHandle beginWrite(
-            SchemaTableName name, Relation.Table table, boolean replace, Optional<ScanHandle> scan) {
+            SchemaTableName name, Relation.Table table, TableOperation operation, Optional<ScanHandle> scan) {
         return new WriteHandle(
                 name,
                 table,
                 definitions.handles(table.current().definition()),
                 scope.openLease("writing to " + name),
-                replace,
+                operation,
                 scan);
     }
 }

@@ -74,7 +74,6 @@ final class FileSplitSource implements ConnectorSplitSource {
         return finished;
     }
 
-    /** Trino insists on being told something after the scan of an OPTIMIZE. */
     @Override
     public void close() {}
 

@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -38,6 +39,8 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private final String id;
     private final Store store;
     private final Set<String> keysRead = new HashSet<>();
+    private final Set<String> keysKept = new HashSet<>();
+    private final Map<String, Entry> versionsRead = new HashMap<>();
     private final Set<SchemaTableName> scanned = new HashSet<>();
     private final Map<Object, Object> remembered = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
@@ -109,10 +112,12 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         Set<String> roots =
                 new TreeSet<>(internal.map(query -> query.frozen().roots()).orElse(List.of()));
         for (String key : keysRead) {
-            snapshot().get(key).ifPresent(entry -> {
-                records.put(key, entry.json());
-                roots.addAll(entry.roots());
-            });
+            Optional.ofNullable(versionsRead.get(key))
+                    .or(() -> snapshot().get(key))
+                    .ifPresent(entry -> {
+                        records.put(key, entry.json());
+                        roots.addAll(entry.roots());
+                    });
         }
         Map<String, Long> versions = new HashMap<>();
         long rows = 0;
@@ -128,7 +133,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     /** Lets the files of all other tables and versions be collected, unless more statements may follow in this scope. */
     public synchronized void keepOnlyWhatWasRead() {
         if (oneStatement) {
-            pin.ifPresent(pinned -> pinned.keepOnly(keysRead));
+            pin.ifPresent(pinned -> pinned.keepOnly(Sets.union(keysRead, keysKept)));
         }
     }
 
@@ -163,6 +168,17 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     @Override
     public synchronized void noteRead(String key) {
         keysRead.add(key);
+    }
+
+    /** Notes an earlier version of a table, as a record that stands alone, since the catalog may have none of it. */
+    synchronized void noteRead(Entry version) {
+        keysRead.add(version.key());
+        versionsRead.put(version.key(), version);
+    }
+
+    /** Keeps a record's files for this statement, but not for a job that repeats it. */
+    synchronized void keepFilesOf(String key) {
+        keysKept.add(key);
     }
 
     synchronized void noteScanned(SchemaTableName table) {
@@ -207,7 +223,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
      * Registers something to release when the statement ends. If it has ended already, as when it was cancelled while
      * being planned, this releases it and throws.
      */
-    private void hold(Runnable release) {
+    public synchronized void hold(Runnable release) {
         if (closed) {
             release.run();
             throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");

@@ -5,8 +5,10 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
@@ -83,6 +85,19 @@ public final class NameResolver {
                 .findFirst();
     }
 
+    /** The version that a stored table had at a moment. It is empty if there is no such table. */
+    public OptionalLong versionAt(SchemaTableName name, long epochMillis) {
+        if (!(findStored(name, OptionalLong.empty()).orElse(null) instanceof ResolvedTable.Stored stored)) {
+            return OptionalLong.empty();
+        }
+        TableHistory history = listings.history(scope, stored.table());
+        return OptionalLong.of(history.numberAt(epochMillis)
+                .orElseThrow(() -> new TrinoException(
+                        INVALID_ARGUMENTS,
+                        "Table '%s' has no version of that time; \"%s$versions\" lists those that it keeps"
+                                .formatted(name, name.getTableName()))));
+    }
+
     public ResolvedTable source(ConnectorTableHandle handle) {
         ScanHandle scan = (ScanHandle) handle;
         return find(scan.name(), scan.version()).orElseThrow(() -> new TableNotFoundException(scan.name()));
@@ -133,18 +148,21 @@ public final class NameResolver {
     }
 
     private TableVersion version(SchemaTableName name, Table table, long number) {
-        scope.noteRead(Tables.historyKey(table, number));
-        return Tables.version(scope.snapshot(), table, number)
+        if (number == table.current().number()) {
+            return table.current();
+        }
+        TableHistory history = listings.history(scope, table);
+        PastVersion past = history.numbered(number)
                 .orElseThrow(() -> new TrinoException(
                         INVALID_ARGUMENTS,
                         "Table '%s' has no version %d; it keeps versions %d to %d"
                                 .formatted(
                                         name,
                                         number,
-                                        Tables.versions(scope.snapshot(), table)
-                                                .getFirst()
-                                                .number(),
+                                        history.oldest().number(),
                                         table.current().number())));
+        scope.noteRead(past.standingAlone(table));
+        return past.version();
     }
 
     private Optional<ResolvedTable> findProvided(SchemaTableName name, OptionalLong version) {
@@ -164,7 +182,7 @@ public final class NameResolver {
                                 name.getSchemaName(), name.getTableName().substring(0, mark)),
                         version)
                 .flatMap(stored -> listings.find(
-                        scope.snapshot(),
+                        scope,
                         (ResolvedTable.Stored) stored,
                         name.getTableName().substring(mark + 1)))
                 .map(table -> new ResolvedTable.Provided("listings", table));

@@ -5,23 +5,28 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.tables.catalog.HistoryHorizon;
+import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.sql.tables.catalog.TableVersion;
-import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The tables {@code t$versions} and {@code t$files}, which describe a stored table {@code t}. */
-public record TableListings(Store store, ManifestTree manifests) {
+public record TableListings(Store store, ManifestTree manifests, Duration retention) {
     private static final int FILES_MAX = 100_000;
     private static final List<ColumnMetadata> VERSIONS = List.of(
             new ColumnMetadata("version", BIGINT),
@@ -35,12 +40,24 @@ public record TableListings(Store store, ManifestTree manifests) {
             new ColumnMetadata("bucket", INTEGER),
             new ColumnMetadata("row_count", BIGINT),
             new ColumnMetadata("bytes", BIGINT),
-            new ColumnMetadata("nodes", new ArrayType(VARCHAR)));
+            new ColumnMetadata("nodes", new ArrayType(VARCHAR)),
+            new ColumnMetadata("writes", INTEGER));
 
-    Optional<ProvidedTable> find(Snapshot snapshot, ResolvedTable.Stored stored, String suffix) {
+    /** A table's history as a statement may read it. The query of a job goes on reading a version whose time is up. */
+    TableHistory history(ConnectorScope scope, Relation.Table table) {
+        scope.keepFilesOf(TableHistory.pagesKey(table));
+        HistoryHorizon horizon = scope.isInternal()
+                ? new HistoryHorizon(0, Instant.MIN)
+                : HistoryHorizon.of(table, Instant.now(), retention);
+        return new TableHistory(store, scope.snapshot(), table, horizon);
+    }
+
+    Optional<ProvidedTable> find(ConnectorScope scope, ResolvedTable.Stored stored, String suffix) {
         return switch (suffix) {
-            case "versions" ->
-                Optional.of(new ProvidedTable.Computed(VERSIONS, _ -> versions(snapshot, stored.table())));
+            case "versions" -> {
+                TableHistory history = history(scope, stored.table());
+                yield Optional.of(new ProvidedTable.Computed(VERSIONS, _ -> versions(history)));
+            }
             case "files" -> {
                 if (stored.version().files() > FILES_MAX) {
                     throw new TrinoException(
@@ -54,8 +71,10 @@ public record TableListings(Store store, ManifestTree manifests) {
         };
     }
 
-    private static List<List<Object>> versions(Snapshot snapshot, Relation.Table table) {
-        return Tables.versions(snapshot, table).stream()
+    private static List<List<Object>> versions(TableHistory history) {
+        return Stream.concat(
+                        history.kept().map(PastVersion::version),
+                        Stream.of(history.table().current()))
                 .map(version -> List.<Object>of(
                         version.number(),
                         version.committedAt(),
@@ -68,15 +87,16 @@ public record TableListings(Store store, ManifestTree manifests) {
 
     private List<List<Object>> files(TableVersion version) {
         return manifests.files(version.roots()).stream(_ -> true)
-                .map(file -> List.<Object>of(
+                .map(file -> Arrays.<Object>asList(
                         file.ref().toString(),
-                        file.firstBucket(),
+                        file.firstBucket() == file.lastBucket() ? file.firstBucket() : null,
                         file.tree().rows(),
                         file.tree().bytes(),
                         store.liveHolders(file.ref()).stream()
                                 .map(Member::id)
                                 .sorted()
-                                .toList()))
+                                .toList(),
+                        file.origin().writes()))
                 .toList();
     }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.sql.tables.parquet.FileColumn;
@@ -11,6 +13,7 @@ import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RowBlock;
@@ -26,20 +29,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Carries out DELETE, UPDATE and MERGE: each file that loses rows is replaced by a copy of its other rows. */
+/** Carries out DELETE, UPDATE and MERGE: each file that loses rows is replaced by a copy of its other rows, which takes its place in time. */
 final class ChangeSink implements ConnectorMergeSink {
     private final WriteHandle write;
     private final Store store;
+    private final ManifestTree manifests;
     private final Executor executor;
     private final TableSink sink;
     private final Map<Slice, RoaringBitmap> deleted = new HashMap<>();
 
-    ChangeSink(WriteHandle write, Store store, Executor executor, TableSink sink) {
+    ChangeSink(WriteHandle write, Store store, ManifestTree manifests, Executor executor, TableSink sink) {
         this.write = write;
         this.store = store;
+        this.manifests = manifests;
         this.executor = executor;
         this.sink = sink;
     }
@@ -69,10 +75,15 @@ final class ChangeSink implements ConnectorMergeSink {
         return CompletableFuture.supplyAsync(
                 () -> {
                     List<FileRef> removed = new ArrayList<>();
-                    deleted.forEach((file, rows) -> {
-                        removed.add(FileRef.parse(file.toStringUtf8()));
-                        copySurvivors(removed.getLast(), rows);
-                    });
+                    ManifestTree.Cursor files =
+                            manifests.files(write.table().current().roots());
+                    Predicate<ManifestEntry> changed = write.scannedFiles()
+                            .and(entry -> entry.ref().manifest() || deleted.containsKey(nameOf(entry)));
+                    while (!deleted.isEmpty()) {
+                        ManifestEntry file = files.next(changed).orElseThrow();
+                        copySurvivors(file, deleted.remove(nameOf(file)));
+                        removed.add(file.ref());
+                    }
                     return Fragments.encode(sink.finishFiles(removed));
                 },
                 executor);
@@ -83,7 +94,15 @@ final class ChangeSink implements ConnectorMergeSink {
         sink.abort();
     }
 
-    private void copySurvivors(FileRef file, RoaringBitmap deletedRows) {
+    private static Slice nameOf(ManifestEntry file) {
+        return Slices.utf8Slice(file.ref().toString());
+    }
+
+    private void copySurvivors(ManifestEntry entry, RoaringBitmap deletedRows) {
+        if (deletedRows.getLongCardinality() == entry.tree().rows()) {
+            return;
+        }
+        FileRef file = entry.ref();
         List<FileColumn> columns =
                 write.columns().stream().map(WeftColumn::inFile).toList();
         try (var reader = new DataFileReader(
@@ -96,9 +115,10 @@ final class ChangeSink implements ConnectorMergeSink {
                         .toArray();
                 rowsBefore += page.getPositionCount();
                 if (survivors.length > 0) {
-                    sink.copy(page.getPage().getPositions(survivors, 0, survivors.length));
+                    sink.copy(page.getPage().getPositions(survivors, 0, survivors.length), entry.origin());
                 }
             }
         }
+        sink.endFiles();
     }
 }

@@ -2,9 +2,12 @@ package dev.weft.sql.tables.connector.write;
 
 import dev.weft.sql.tables.catalog.manifest.ColumnSummarizer;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.parquet.write.DataFileWriter;
+import dev.weft.store.FileRef;
 import io.airlift.stats.cardinality.HyperLogLog;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The rows of one partition and bucket that are on their way into a file. A Parquet writer takes much memory, so there
+ * The rows of one partition that are on their way into a file. A Parquet writer takes much memory, so there
  * is none until the rows are worth one.
  */
 final class PendingFile implements AutoCloseable {
@@ -24,26 +27,34 @@ final class PendingFile implements AutoCloseable {
     private static final int WHOLE_PAGE_BYTES_MAX = 16 << 20;
 
     private final List<WeftColumn> columns;
-    private final int bucket;
+    private final FileOrigin origin;
     private final DataFileWriter.Destination destination;
     private final List<ColumnSummarizer> summaries;
     private final PageBuilder batch;
     private DataFileWriter writer;
+    private int firstBucket = Integer.MAX_VALUE;
+    private int lastBucket;
     private long rows;
     private long heapBytes;
 
     PendingFile(
             List<WeftColumn> columns,
-            int bucket,
+            FileOrigin origin,
             Map<String, HyperLogLog> distinct,
             DataFileWriter.Destination destination) {
         this.columns = columns;
-        this.bucket = bucket;
+        this.origin = origin;
         this.destination = destination;
         this.summaries = columns.stream()
                 .map(column -> new ColumnSummarizer(column.type(), distinct.get(column.field())))
                 .toList();
         this.batch = new PageBuilder(8, columns.stream().map(WeftColumn::type).toList());
+    }
+
+    /** Notes that one of its rows belongs to this bucket. */
+    void cover(int bucket) {
+        firstBucket = Math.min(firstBucket, bucket);
+        lastBucket = Math.max(lastBucket, bucket);
     }
 
     void add(Page page, int[] positions, int count) {
@@ -80,13 +91,22 @@ final class PendingFile implements AutoCloseable {
         return writer != null && writer.isFull();
     }
 
-    ManifestEntry finish() {
+    /** @param full whether a file of these rows can be no larger, so that merging it would gain nothing */
+    ManifestEntry finish(boolean full) {
         flush();
         Map<String, ColumnSummary> byField = new HashMap<>();
         for (int channel = 0; channel < columns.size(); channel++) {
             byField.put(columns.get(channel).field(), summaries.get(channel).summary());
         }
-        return ManifestEntry.ofFile(writer.finish(), rows, bucket, byField);
+        FileRef file = writer.finish();
+        boolean finished = full || file.size() >= ManifestEntry.FINISHED_BYTES;
+        return new ManifestEntry(
+                new Subtree(file, 1, rows, file.size()),
+                firstBucket,
+                lastBucket,
+                byField,
+                finished && firstBucket == lastBucket ? 0 : 1,
+                origin);
     }
 
     @Override

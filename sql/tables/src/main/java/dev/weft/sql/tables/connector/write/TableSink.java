@@ -4,8 +4,10 @@ import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
 
 import dev.weft.sql.spi.table.RowSizes;
 import dev.weft.sql.tables.catalog.TableColumn;
+import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
@@ -22,6 +24,7 @@ import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorPageSink;
 import io.trino.spi.type.Type;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,10 +36,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Writes rows into files of one partition and bucket each, in bounded memory. Nothing is visible until the gateway
+ * Writes rows into files of one partition and bucket each, in bounded memory. A few rows are not dealt into buckets, but
+ * share one file for each partition. Nothing is visible until the gateway
  * commits, and the files of a writer that fails are collected when the statement's lease ends.
  */
 final class TableSink implements ConnectorPageSink {
@@ -45,8 +50,10 @@ final class TableSink implements ConnectorPageSink {
     /** A table's small files gather on one copy group until the table has grown by this much. */
     private static final long SMALL_TABLE_BYTES = 64 << 20;
 
+    /** New rows are dealt into buckets if they take more memory than this. */
+    private static final long LOOSE_BYTES_MAX = 8 << 20;
+
     private final WriteHandle write;
-    private final Rows rows;
     private final Store store;
     private final Executor executor;
     private final long heapBytesMax;
@@ -56,6 +63,11 @@ final class TableSink implements ConnectorPageSink {
     private final Map<String, HyperLogLog> distinct = new HashMap<>();
     private final Map<Slot, PendingFile> pending = new HashMap<>();
     private final WrittenFiles finished;
+    /** The first new rows, which wait until it is known whether they are few. */
+    private final List<Page> held = new ArrayList<>();
+
+    private FileOrigin newRows;
+    private volatile long heldBytes;
     private volatile long heapBytes;
     private volatile long finishedBytes;
     private volatile boolean aborted;
@@ -64,24 +76,23 @@ final class TableSink implements ConnectorPageSink {
      * Identifies one open file. Partition values that differ may share a hash, and so a file, which costs a little
      * pruning and nothing else.
      */
-    private record Slot(long partition, int bucket) {}
+    private record Slot(FileOrigin origin, int bucket) {}
 
-    /** Where the appended rows come from. Those that the table already holds are never refused, whatever rules have come since. */
-    enum Rows {
-        NEW,
-        STORED
-    }
-
-    TableSink(WriteHandle write, Rows rows, Store store, ManifestTree manifests, Executor executor, long heapBytesMax) {
+    TableSink(WriteHandle write, Store store, ManifestTree manifests, Executor executor, long heapBytesMax) {
         this.write = write;
-        this.rows = rows;
+        this.newRows = new FileOrigin(
+                kindIfFew(write),
+                write.table().current().number(),
+                write.lease().number(),
+                0,
+                1);
         this.store = store;
         this.executor = executor;
         this.heapBytesMax = heapBytesMax;
         this.finished = new WrittenFiles(
                 new TreeWriter(manifests, write.lease(), write.table().id()),
                 ManifestEntry.order(write.definition().partitionedBy()));
-        this.routing = WriterRouting.of(write.definition());
+        this.routing = WriterRouting.of(write.definition(), false);
         this.routingChannels = write.definition().layoutFields().stream()
                 .mapToInt(write.definition()::indexOf)
                 .toArray();
@@ -91,13 +102,34 @@ final class TableSink implements ConnectorPageSink {
         write.columns().forEach(column -> distinct.put(column.field(), DistinctCounts.newSketch()));
     }
 
+    private static FileOrigin.Kind kindIfFew(WriteHandle write) {
+        return switch (write.operation()) {
+            case CHANGE -> FileOrigin.Kind.CORRECTIONS;
+            case INSERT -> write.definition().bucketCount() > 1 ? FileOrigin.Kind.LOOSE : FileOrigin.Kind.DEALT;
+            default -> FileOrigin.Kind.DEALT;
+        };
+    }
+
     @Override
-    public CompletableFuture<?> appendPage(Page page) {
-        if (rows == Rows.NEW) {
-            judge(page);
+    public synchronized CompletableFuture<?> appendPage(Page page) {
+        judge(page);
+        held.add(page);
+        if (newRows.kind() != FileOrigin.Kind.DEALT) {
+            page.compact();
+            heldBytes += Math.max(page.getSizeInBytes(), page.getRetainedSizeInBytes());
+            if (heldBytes <= LOOSE_BYTES_MAX) {
+                return NOT_BLOCKED;
+            }
+            newRows = newRows.as(FileOrigin.Kind.DEALT);
         }
-        copy(page);
+        writeHeld();
         return NOT_BLOCKED;
+    }
+
+    private void writeHeld() {
+        held.forEach(page -> copy(page, newRows));
+        held.clear();
+        heldBytes = 0;
     }
 
     private void judge(Page page) {
@@ -118,28 +150,29 @@ final class TableSink implements ConnectorPageSink {
     }
 
     /** Writes rows that the table already holds, without judging them again. */
-    synchronized void copy(Page page) {
+    synchronized void copy(Page page, FileOrigin origin) {
         checkNotAborted();
-        split(page).forEach((slot, positions) -> {
-            PendingFile file = pending.computeIfAbsent(
-                    slot,
-                    _ -> new PendingFile(
-                            write.columns(),
-                            slot.bucket(),
-                            distinct,
-                            bytes -> store.create(write.lease(), placement(slot, bytes))));
+        split(page, origin).forEach((slot, positions) -> {
+            PendingFile file = pending.get(slot);
             long before = file.heapBytes();
             file.add(page, positions.elements(), positions.size());
             heapBytes += file.heapBytes() - before;
             if (file.isFull()) {
-                finishFile(slot);
+                finishFile(slot, true);
             }
         });
         while (heapBytes > heapBytesMax) {
-            finishFile(Collections.max(
-                    pending.keySet(),
-                    Comparator.comparingLong(slot -> pending.get(slot).heapBytes())));
+            finishFile(
+                    Collections.max(
+                            pending.keySet(),
+                            Comparator.comparingLong(slot -> pending.get(slot).heapBytes())),
+                    pending.size() == 1);
         }
+    }
+
+    /** Makes the next rows begin new files. */
+    synchronized void endFiles() {
+        List.copyOf(pending.keySet()).forEach(slot -> finishFile(slot, false));
     }
 
     @Override
@@ -148,7 +181,8 @@ final class TableSink implements ConnectorPageSink {
     }
 
     synchronized FileChanges finishFiles(List<FileRef> removed) {
-        List.copyOf(pending.keySet()).forEach(this::finishFile);
+        writeHeld();
+        endFiles();
         List<ManifestEntry> added = finished.finish();
         return new FileChanges(added, added.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct), removed);
     }
@@ -161,7 +195,7 @@ final class TableSink implements ConnectorPageSink {
 
     @Override
     public long getMemoryUsage() {
-        return heapBytes;
+        return heapBytes + heldBytes;
     }
 
     @Override
@@ -169,22 +203,40 @@ final class TableSink implements ConnectorPageSink {
         return finishedBytes;
     }
 
-    private Map<Slot, IntArrayList> split(Page page) {
-        Map<Slot, IntArrayList> slots = new HashMap<>();
+    /** Opens the files that a page's rows go to, and returns the rows of each. */
+    private Map<Slot, IntArrayList> split(Page page, FileOrigin origin) {
         if (routingChannels.length == 0 && page.getPositionCount() > 0) {
             return Map.of(
-                    new Slot(0, 0),
+                    open(origin, 0),
                     IntArrayList.wrap(
                             IntStream.range(0, page.getPositionCount()).toArray()));
         }
+        record Share(long partition, int bucket) {}
+        Map<Share, IntArrayList> shares = new HashMap<>();
+        Map<Slot, IntArrayList> slots = new HashMap<>();
         Page keys = page.getColumns(routingChannels);
         List<Type> partitionTypes = routingTypes.subList(0, routing.partitionColumns());
+        Function<Share, IntArrayList> rowsOfItsFile = share -> slots.computeIfAbsent(
+                open(origin.inPartition(share.partition()), share.bucket()), _ -> new IntArrayList());
         for (int position = 0; position < page.getPositionCount(); position++) {
-            Slot slot = new Slot(
+            var share = new Share(
                     ValueHash.ofRow(partitionTypes, keys, position), routing.bucket(routingTypes, keys, position));
-            slots.computeIfAbsent(slot, _ -> new IntArrayList()).add(position);
+            shares.computeIfAbsent(share, rowsOfItsFile).add(position);
         }
         return slots;
+    }
+
+    private Slot open(FileOrigin origin, int bucket) {
+        Slot slot = new Slot(origin, origin.kind() == FileOrigin.Kind.DEALT ? bucket : 0);
+        pending.computeIfAbsent(
+                        slot,
+                        _ -> new PendingFile(
+                                write.columns(),
+                                origin,
+                                distinct,
+                                bytes -> store.create(write.lease(), placement(slot, bytes))))
+                .cover(bucket);
+        return slot;
     }
 
     /**
@@ -193,7 +245,7 @@ final class TableSink implements ConnectorPageSink {
      */
     private CopyPlacement placement(Slot slot, long bytes) {
         long table = write.table().id().hashCode();
-        if (!write.definition().bucketedBy().isEmpty()) {
+        if (!write.definition().bucketedBy().isEmpty() && slot.origin().kind() == FileOrigin.Kind.DEALT) {
             return CopyPlacement.table().byKey(ValueHash.combine(table, slot.bucket()));
         }
         if (bytes <= SMALL_FILE_BYTES) {
@@ -201,16 +253,17 @@ final class TableSink implements ConnectorPageSink {
             return CopyPlacement.table().byKey(table + grownBy / SMALL_TABLE_BYTES);
         }
         // A local copy saves a transfer. But this may be the only writer, and must not fill its own group.
-        return finishedBytes < LOCAL_BYTES
+        // A merge runs where the small files gathered, and must not keep the table there.
+        return finishedBytes < LOCAL_BYTES && write.operation() != TableOperation.OPTIMIZE
                 ? CopyPlacement.table()
                 : CopyPlacement.table().byKey(ThreadLocalRandom.current().nextLong());
     }
 
-    private void finishFile(Slot slot) {
+    private void finishFile(Slot slot, boolean full) {
         checkNotAborted();
         try (PendingFile file = pending.remove(slot)) {
             heapBytes -= file.heapBytes();
-            ManifestEntry entry = file.finish();
+            ManifestEntry entry = file.finish(full);
             finished.add(entry);
             finishedBytes += entry.tree().bytes();
         }
@@ -219,6 +272,7 @@ final class TableSink implements ConnectorPageSink {
     private synchronized void closeFiles() {
         pending.values().forEach(PendingFile::close);
         pending.clear();
+        held.clear();
     }
 
     private void checkNotAborted() {

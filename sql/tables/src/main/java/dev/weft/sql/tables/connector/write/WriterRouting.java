@@ -15,6 +15,7 @@ import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a
@@ -22,18 +23,22 @@ import java.util.Optional;
  *
  * @param partitionColumns how many of the routing columns, from the first, are partition columns
  * @param bucketColumns the positions of the bucket columns among them
+ * @param gathersFewRows whether each sender's first rows all go to one writer, so that a small append makes one file. Any writer can take any new row
  */
-public record WriterRouting(boolean byFile, int partitionColumns, List<Integer> bucketColumns, int bucketCount)
+public record WriterRouting(
+        boolean byFile, int partitionColumns, List<Integer> bucketColumns, int bucketCount, boolean gathersFewRows)
         implements ConnectorPartitioningHandle {
-    public static final WriterRouting BY_FILE = new WriterRouting(true, 0, List.of(), 1);
+    public static final WriterRouting BY_FILE = new WriterRouting(true, 0, List.of(), 1, false);
 
-    public static Optional<ConnectorTableLayout> layout(TableDefinition definition) {
+    private static final int FEW_ROWS = 20_000;
+
+    public static Optional<ConnectorTableLayout> layout(TableDefinition definition, boolean appending) {
         List<String> fields = definition.layoutFields();
         if (fields.isEmpty()) {
             return Optional.empty();
         }
         return Optional.of(new ConnectorTableLayout(
-                of(definition),
+                of(definition, appending),
                 definition.namesOf(fields),
                 definition.bucketedBy().isEmpty()));
     }
@@ -52,7 +57,11 @@ public record WriterRouting(boolean byFile, int partitionColumns, List<Integer> 
             };
         }
         List<Type> partitionTypes = types.subList(0, partitionColumns);
+        AtomicInteger toGather = new AtomicInteger(gathersFewRows ? FEW_ROWS : 0);
         return (page, position) -> {
+            if (toGather.get() > 0 && toGather.getAndDecrement() > 0) {
+                return 0;
+            }
             long partition = ValueHash.ofRow(partitionTypes, page, position);
             return ValueHash.bucket(partition + bucket(types, page, position), writers);
         };
@@ -69,12 +78,13 @@ public record WriterRouting(boolean byFile, int partitionColumns, List<Integer> 
         return ValueHash.bucket(hash, bucketCount);
     }
 
-    static WriterRouting of(TableDefinition definition) {
+    static WriterRouting of(TableDefinition definition, boolean appending) {
         List<String> fields = definition.layoutFields();
         return new WriterRouting(
                 false,
                 definition.partitionedBy().size(),
                 definition.bucketedBy().stream().map(fields::indexOf).toList(),
-                definition.bucketCount());
+                definition.bucketCount(),
+                appending && definition.bucketCount() > 1);
     }
 }

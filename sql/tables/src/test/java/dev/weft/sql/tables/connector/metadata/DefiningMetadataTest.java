@@ -20,6 +20,7 @@ import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,8 @@ final class DefiningMetadataTest {
         createAs("ann");
         scope = new ConnectorScope(store);
         scope.snapshot();
-        statement = new WeftMetadata(scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer);
+        statement = new WeftMetadata(
+                scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer, null, null);
     }
 
     @AfterEach
@@ -63,7 +65,7 @@ final class DefiningMetadataTest {
 
     @Test
     void leavesAloneWhatAnotherUserHasSinceMadeUnderTheSameName() {
-        committer.apply(change -> TableRules.dropSchema(change, "sales", true));
+        committer.apply(change -> TableRules.dropSchema(change, "sales", true, Instant.now()));
         createAs("bob");
 
         List<Runnable> changes = List.of(

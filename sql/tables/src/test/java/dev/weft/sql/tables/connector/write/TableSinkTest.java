@@ -9,12 +9,13 @@ import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
+import dev.weft.store.Lease;
 import io.trino.spi.Page;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
-import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Instant;
 import java.util.List;
@@ -36,9 +37,10 @@ final class TableSinkTest {
     /** An older release may have stored such a row, or one that is now too large. */
     @Test
     void optimizingCopiesARowThatWouldBeRefusedAsANewOne() {
-        var sink = sinks.createPageSink(null, null, (ConnectorTableExecuteHandle) write(), Optional.empty(), null);
+        var sink = new TableSink(write(), null, null, Runnable::run, 1 << 30);
 
-        assertThat(sink.appendPage(NULL)).isCompleted();
+        sink.copy(NULL, new FileOrigin(FileOrigin.Kind.DEALT, 1, 1, 0, 2));
+
         assertThat(sink.getMemoryUsage()).isPositive();
     }
 
@@ -48,6 +50,12 @@ final class TableSinkTest {
         var definition = new TableDefinition(List.of(id), List.of(), List.of(), 1, Optional.empty());
         var table = new Relation.Table(
                 "t", 1, 0, 1, new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, definition, List.of()));
-        return new WriteHandle(name, table, List.of(new WeftColumn("id", "id", BIGINT)), null, false, Optional.empty());
+        return new WriteHandle(
+                name,
+                table,
+                List.of(new WeftColumn("id", "id", BIGINT)),
+                new Lease("lease", 1),
+                TableOperation.INSERT,
+                Optional.empty());
     }
 }

@@ -1,0 +1,146 @@
+package dev.weft.sql.tables.connector.merge;
+
+import com.google.common.collect.Comparators;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import io.airlift.log.Logger;
+import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+
+/** On the leading gateway, decides when each table's files are looked at: after it has changed, and again once it is at rest. */
+public final class BackgroundMerges implements AutoCloseable {
+    private static final Logger LOG = Logger.get(BackgroundMerges.class);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration PAUSE_MAX = Duration.ofMinutes(5);
+    private static final Duration REST_MIN = Duration.ofSeconds(20);
+    private static final int TABLES_AT_ONCE = 2;
+
+    /** A look that finds nothing to do is followed by a pause that is this many times as long. */
+    private static final int IDLE_FACTOR = 50;
+
+    private final ClusterNode node;
+    private final TableMerger merger;
+    private final MergeRecordExpiry expiry;
+    private final Map<String, Watch> watches = new HashMap<>();
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            TABLES_AT_ONCE,
+            Thread.ofPlatform().daemon().name("merge-rounds-", 0).factory());
+    private final BackgroundLoop loop;
+
+    public BackgroundMerges(ClusterNode node, TableMerger merger, RunningChanges changes) {
+        this.node = node;
+        this.merger = merger;
+        this.expiry = new MergeRecordExpiry(node, changes);
+        this.loop = BackgroundLoop.start("merge-check", () -> PAUSE, this::check);
+    }
+
+    private void check() {
+        Map<SchemaTableName, Table> tables =
+                node.catalog().isLeader() ? Tables.all(node.catalog().latest()) : Map.of();
+        watches.keySet().retainAll(tables.values().stream().map(Table::id).collect(Collectors.toSet()));
+        tables.forEach((name, table) -> watches.computeIfAbsent(table.id(), _ -> new Watch(table.current()))
+                .check(name, table));
+        try {
+            expiry.round();
+        } catch (ClusterException e) {
+            LOG.debug("The records of merges stay for now: %s", e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        threads.shutdownNow();
+    }
+
+    private record Look(long version, Urge urge) {}
+
+    /** What is remembered of one table. Losing it costs one more look. */
+    private final class Watch {
+        private long version;
+        private Instant committedAt;
+        private Deadline rest = Deadline.after(REST_MIN, node.clock());
+        private Duration backoff = PAUSE;
+        private volatile Look settled = new Look(0, Urge.GROWING);
+        private volatile Deadline next = Deadline.after(Duration.ZERO, node.clock());
+        private volatile boolean busy;
+
+        Watch(TableVersion current) {
+            version = current.number();
+            committedAt = current.committedAt();
+        }
+
+        void check(SchemaTableName name, Table table) {
+            TableVersion current = table.current();
+            if (current.number() > version) {
+                // A table that gets a commit every minute is not at rest in between.
+                Duration gap =
+                        Duration.between(committedAt, current.committedAt()).dividedBy(current.number() - version);
+                rest = Deadline.after(
+                        Duration.ofSeconds(Math.clamp(4 * gap.toSeconds(), REST_MIN.toSeconds(), 86_400)),
+                        node.clock());
+                version = current.number();
+                committedAt = current.committedAt();
+            }
+            var look = new Look(current.number(), rest.passed() ? Urge.AT_REST : Urge.GROWING);
+            // What one statement wrote is spread over the nodes as it should be.
+            boolean loadedAtOnce = current.number() == table.definedAt();
+            if (!busy && !loadedAtOnce && !look.equals(settled) && next.passed() && !expiry.isHeld(table)) {
+                busy = true;
+                threads.execute(() -> {
+                    try {
+                        next = Deadline.after(look(name, table, look), node.clock());
+                    } finally {
+                        busy = false;
+                    }
+                });
+            }
+        }
+
+        /** Runs a round for each slice of the table, and returns how long to wait before the next look. */
+        private Duration look(SchemaTableName name, Table table, Look look) {
+            long start = node.clock().nanos();
+            try {
+                List<TableMerger.Round> rounds = merger.slices(table).stream()
+                        .map(slice -> merger.round(name, table, look.urge(), slice::has))
+                        .toList();
+                rounds.stream()
+                        .flatMap(round -> round.failure().stream())
+                        .findFirst()
+                        .ifPresent(failure -> warn(name, failure));
+                if (rounds.stream().allMatch(round -> round.planned() == 0)) {
+                    settled = look;
+                    return Duration.ofNanos(Math.min(
+                            IDLE_FACTOR * (node.clock().nanos() - start),
+                            PAUSE.toNanos() * table.current().files() / 2000));
+                }
+                if (rounds.stream().anyMatch(round -> round.filesRead() > 0)) {
+                    backoff = PAUSE;
+                    return Duration.ZERO;
+                }
+            } catch (RuntimeException e) {
+                warn(name, e);
+            }
+            Duration pause = backoff;
+            backoff = Comparators.min(backoff.multipliedBy(2), PAUSE_MAX);
+            return pause;
+        }
+    }
+
+    private static void warn(SchemaTableName name, RuntimeException failure) {
+        LOG.info("Some files of %s are not merged yet: %s", name, failure);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.weft.sql.tables.connector.merge;
+
+import com.google.common.collect.Comparators;
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import io.airlift.slice.XxHash64;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Finds the steps that a table is due. A table with more small files than fit in memory is planned in slices, each of whole chains. */
+final class MergePlanner {
+    /** A table at rest is left alone unless merging spares this many files. */
+    private static final int WORTHWHILE_FILES = 8;
+
+    /** A partition is at rest if so many versions of its table have brought it nothing. */
+    private static final int RESTING_VERSIONS = 1000;
+
+    /** Rows that are wider than this on average are merged only when asked, since merges take memory that no query accounts for. */
+    private static final long ROW_BYTES_MAX = 1 << 20;
+
+    private final ManifestTree manifests;
+    private final int filesMax;
+
+    /** @param filesMax how many files to hold at once */
+    MergePlanner(ManifestTree manifests, int filesMax) {
+        this.manifests = manifests;
+        this.filesMax = filesMax;
+    }
+
+    /** One of so many equal shares of a table's chains. */
+    record Slice(int index, int count) {
+        boolean has(UnfinishedFile file) {
+            return Math.floorMod(
+                            XxHash64.hash(
+                                    file.chain().partition() + file.chain().bucket()),
+                            count)
+                    == index;
+        }
+    }
+
+    List<Slice> slices(TableVersion table) {
+        int count = (int) Math.ceilDiv(2 * manifests.unfinished(table.roots()), filesMax);
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Slice(index, count))
+                .toList();
+    }
+
+    List<MergeStep> steps(TableVersion table, Urge urge, Predicate<UnfinishedFile> among) {
+        TableDefinition definition = table.definition();
+        List<UnfinishedFile> files = manifests.files(table.roots()).stream(entry -> entry.unfinished() > 0)
+                .map(entry -> UnfinishedFile.of(entry, definition))
+                .filter(among.and(file -> urge == Urge.ASKED || file.rowBytes() <= ROW_BYTES_MAX))
+                .collect(Comparators.least(
+                        filesMax, Comparator.comparing(UnfinishedFile::origin, FileOrigin.OLDEST_FIRST)));
+        Map<UnfinishedFile.Chain, List<UnfinishedFile>> chains = new LinkedHashMap<>();
+        Map<Long, UnfinishedFile> newestOfPartition = new HashMap<>();
+        for (UnfinishedFile file : files) {
+            chains.computeIfAbsent(file.chain(), _ -> new ArrayList<>()).add(file);
+            newestOfPartition.put(file.chain().partition(), file);
+        }
+        // A merged file has the version of its oldest rows, so it does not tell whether its partition still grows.
+        // Another's later start does.
+        long newest = files.isEmpty() ? 0 : files.getLast().origin().version();
+        newestOfPartition.values().removeIf(file -> file.origin().version() + RESTING_VERSIONS < newest);
+        List<MergeStep> steps = new ArrayList<>();
+        chains.forEach((chain, members) -> {
+            boolean left = urge == Urge.GROWING && !newestOfPartition.containsKey(chain.partition());
+            steps.addAll(new MergePolicy(definition.bucketCount(), left ? Urge.AT_REST : urge).steps(members));
+        });
+        return urge == Urge.ASKED || isWorthwhile(steps) ? steps : List.of();
+    }
+
+    private static boolean isWorthwhile(List<MergeStep> steps) {
+        return steps.stream().anyMatch(step -> step.deals() || step.bytes() >= ManifestEntry.FINISHED_BYTES)
+                || steps.stream().mapToInt(step -> step.inputs().size() - 1).sum() >= WORTHWHILE_FILES;
+    }
+}

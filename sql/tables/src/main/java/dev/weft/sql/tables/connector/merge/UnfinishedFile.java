@@ -1,0 +1,60 @@
+package dev.weft.sql.tables.connector.merge;
+
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ValueHash;
+import dev.weft.store.FileRef;
+import io.airlift.slice.Slices;
+import io.airlift.slice.XxHash64;
+import java.util.Arrays;
+
+/**
+ * What the policy needs to know of a small file. It is far less than the file's entry, so many can be held at once.
+ *
+ * @param memoryBytes the size of its values when they are decoded
+ */
+record UnfinishedFile(FileRef ref, Chain chain, FileOrigin origin, long rows, long memoryBytes) {
+    /** The files that may be joined with one another. */
+    record Chain(long partition, FileOrigin.Kind kind, int bucket) {}
+
+    static UnfinishedFile of(ManifestEntry entry, TableDefinition definition) {
+        FileOrigin.Kind kind = entry.origin().kind();
+        var chain = new Chain(
+                partitionOf(entry, definition), kind, kind == FileOrigin.Kind.DEALT ? entry.firstBucket() : 0);
+        long memoryBytes = entry.columns().values().stream()
+                .mapToLong(ColumnSummary::bytes)
+                .sum();
+        return new UnfinishedFile(
+                entry.ref(), chain, entry.origin(), entry.tree().rows(), memoryBytes);
+    }
+
+    /** Goes by the bounds if those are the partition's very values, since not every file has its partition's hash. */
+    private static long partitionOf(ManifestEntry entry, TableDefinition definition) {
+        long hash = 0;
+        for (String field : definition.partitionedBy()) {
+            ColumnSummary column = entry.columns().get(field);
+            if (column == null
+                    || (column.values() > 0 && (column.min() == null || !Arrays.equals(column.min(), column.max())))) {
+                return entry.origin().partition();
+            }
+            hash = ValueHash.combine(
+                    hash, column.values() == 0 ? 0 : XxHash64.hash(Slices.wrappedBuffer(column.min())));
+        }
+        return hash;
+    }
+
+    /** About what it adds to a merged file. A tiny file is mostly footer. */
+    long bytes() {
+        return Math.min(ref.size(), memoryBytes);
+    }
+
+    long rowBytes() {
+        return memoryBytes / Math.max(1, rows);
+    }
+
+    int writes() {
+        return origin.writes();
+    }
+}

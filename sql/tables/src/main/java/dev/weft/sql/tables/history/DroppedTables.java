@@ -1,0 +1,112 @@
+package dev.weft.sql.tables.history;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.SystemTables;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.DroppedTable;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The table {@code system.dropped_tables}, and the statement {@code UNDROP TABLE}. */
+public record DroppedTables(Catalog catalog, Access access, Duration retention) implements Extension, SystemTables {
+    private static final List<ColumnMetadata> COLUMNS = List.of(
+            new ColumnMetadata("table_schema", VARCHAR),
+            new ColumnMetadata("table_name", VARCHAR),
+            new ColumnMetadata("dropped_at", TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS),
+            new ColumnMetadata("row_count", BIGINT),
+            new ColumnMetadata("bytes", BIGINT));
+
+    @Override
+    public String name() {
+        return "dropped-tables";
+    }
+
+    @Override
+    public List<TableProvider> tableProviders() {
+        return List.of(this);
+    }
+
+    @Override
+    public Map<String, Function<StatementScope, ProvidedTable>> byName() {
+        return Map.of(
+                "dropped_tables",
+                scope -> new ProvidedTable.Computed(
+                        COLUMNS,
+                        _ -> restorableBy(access.permissions(scope)).stream()
+                                .map(DroppedTables::row)
+                                .toList()));
+    }
+
+    @Override
+    public Optional<Command> command(String sql) {
+        Tokens tokens = new Tokens(sql);
+        if (!tokens.accept("UNDROP")) {
+            return Optional.empty();
+        }
+        tokens.expect("TABLE");
+        List<String> name = path(tokens);
+        List<String> newName = tokens.accept("AS") ? path(tokens) : name;
+        tokens.expectEnd();
+        return Optional.of(new UndropTable(this, name, newName));
+    }
+
+    /** The tables that a user managed when they were dropped, oldest first. */
+    List<DroppedTable> restorableBy(Permissions permissions) {
+        Snapshot snapshot = permissions.snapshot();
+        return DroppedTable.allIn(snapshot).stream()
+                .filter(dropped -> dropped.relation() instanceof Relation.Table
+                        && !retention.isZero()
+                        && dropped.droppedAt().plus(retention).isAfter(Instant.now()))
+                .filter(dropped -> {
+                    Rights schema =
+                            Rights.of(snapshot, Tables.schemaKey(dropped.name().getSchemaName()));
+                    return permissions.isAdministrator()
+                            || dropped.owner(snapshot)
+                                    .map(Accounts::userOf)
+                                    .equals(Optional.of(Accounts.userOf(permissions.user())))
+                            || (schema.isOwnedBy(permissions.user()) && schema.since() < dropped.revision());
+                })
+                .toList();
+    }
+
+    private static List<Object> row(DroppedTable dropped) {
+        TableVersion last = ((Relation.Table) dropped.relation()).current();
+        return List.of(
+                dropped.name().getSchemaName(),
+                dropped.name().getTableName(),
+                dropped.droppedAt(),
+                last.rows(),
+                last.bytes());
+    }
+
+    private static List<String> path(Tokens tokens) {
+        List<String> path = new ArrayList<>();
+        do {
+            path.add(tokens.name("a table's name"));
+        } while (path.size() < 3 && tokens.accept("."));
+        return path;
+    }
+}
