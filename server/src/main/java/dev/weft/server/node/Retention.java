@@ -5,10 +5,10 @@ import dev.weft.cluster.base.SettingsException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The setting of how long a node keeps the files that tables no longer need. */
+/** The setting of how long tables keep their history, and a node then the files that they no longer need. */
 public final class Retention {
     public static final String HELP =
-            "How long tables' unneeded files are kept while there is room, such as 12h or 0s. Default: $WEFT_RETENTION, or 1d.";
+            "How long tables' earlier versions, dropped tables and unneeded files are kept while there is room, such as 12h or 0s. Default: $WEFT_RETENTION, or 1d.";
 
     private static final String VARIABLE = "WEFT_RETENTION";
 

@@ -36,7 +36,6 @@ import picocli.CommandLine.Option;
 final class Appends implements Callable<Integer> {
     private static final int SENSORS = 100_000;
     private static final int WRITERS = 4;
-    private static final String SCAN = "SELECT count(*), sum(seq), sum(sensor), sum(reading) FROM %s";
 
     @Option(names = "--appends", description = "How many.")
     int appends = 20_000;
@@ -163,8 +162,8 @@ final class Appends implements Callable<Integer> {
                 Set<Object> answers = new HashSet<>();
                 for (int side : List.of(turn % 2, 1 - turn % 2)) {
                     // No two scans have the same text, so none is answered from an earlier one's result.
-                    String query = SCAN.formatted(side == 0 ? table : "loaded")
-                            + (lookup ? filter : " WHERE reading <> " + (turn + 1));
+                    String query = "SELECT count(*), sum(seq), sum(sensor), sum(reading) FROM "
+                            + (side == 0 ? table : "loaded") + (lookup ? filter : " WHERE reading <> " + (turn + 1));
                     long start = System.nanoTime();
                     answers.add(sql.rows(query));
                     millis[side][turn] = (System.nanoTime() - start) / 1e6;
