@@ -58,6 +58,12 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
         });
     }
 
+    /** Deletes all that is left of dropped tables in a catalog that has no others. A restore must, since its tables may have their ids. */
+    public static void purgeAll(Transaction.Builder change) {
+        List.of(Rights.DROPPED, Rights.key(Rights.DROPPED), Tables.HISTORY, TableHistory.PAGES, RecentMerge.PREFIX)
+                .forEach(change::deleteUnder);
+    }
+
     /** Deletes it for good. */
     public void purge(Transaction.Builder change) {
         Rights.end(change.requireUnchanged(key).delete(key), key);

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** The earlier versions of one table. The last few have records in the catalog, and the others lie in {@linkplain HistoryPage pages}. */
 public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryHorizon horizon) {
-    private static final String PAGES = "table-history/";
+    static final String PAGES = "table-history/";
 
     /** @param counted whether the pages hold versions that {@code keep_versions} counts */
     private record Pages(List<HistoryPage> pages, boolean counted) {}

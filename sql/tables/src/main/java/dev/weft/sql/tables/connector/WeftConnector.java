@@ -107,7 +107,7 @@ public final class WeftConnector implements Connector {
         this.merger = new TableMerger(node, sinks, committer, definitions::handles);
         this.runningChanges = new RunningChanges(node);
         this.backgroundMerges = node.self().gateway()
-                ? Optional.of(new BackgroundMerges(node, merger, runningChanges))
+                ? Optional.of(new BackgroundMerges(node, store, merger, runningChanges))
                 : Optional.empty();
     }
 

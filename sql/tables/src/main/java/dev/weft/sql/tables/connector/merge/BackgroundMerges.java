@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.merge;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
@@ -9,6 +10,8 @@ import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** On the leading gateway, decides when each table's files are looked at: after it has changed, and again once it is at rest. */
@@ -31,7 +35,11 @@ public final class BackgroundMerges implements AutoCloseable {
     /** A look that finds nothing to do is followed by a pause that is this many times as long. */
     private static final int IDLE_FACTOR = 50;
 
+    /** Earlier versions keep the files that were merged, so merging takes room, and must not take the last from a user's write. */
+    private static final long FREE_BYTES_MIN = 1L << 30;
+
     private final ClusterNode node;
+    private final Supplier<Boolean> roomy;
     private final TableMerger merger;
     private final MergeRecordExpiry expiry;
     private final Map<String, Watch> watches = new HashMap<>();
@@ -40,11 +48,20 @@ public final class BackgroundMerges implements AutoCloseable {
             Thread.ofPlatform().daemon().name("merge-rounds-", 0).factory());
     private final BackgroundLoop loop;
 
-    public BackgroundMerges(ClusterNode node, TableMerger merger, RunningChanges changes) {
+    public BackgroundMerges(ClusterNode node, Store store, TableMerger merger, RunningChanges changes) {
         this.node = node;
+        this.roomy = Suppliers.memoizeWithExpiration(
+                () -> mostHaveRoom(store.status().nodes()), Duration.ofSeconds(3));
         this.merger = merger;
         this.expiry = new MergeRecordExpiry(node, changes);
         this.loop = BackgroundLoop.start("merge-check", () -> PAUSE, this::check);
+    }
+
+    private static boolean mostHaveRoom(List<StoreStatus.Node> nodes) {
+        long full = nodes.stream()
+                .filter(disk -> disk.freeBytes() < Math.max(FREE_BYTES_MIN, disk.bytes() / 20))
+                .count();
+        return 2 * full < nodes.size();
     }
 
     private void check() {
@@ -114,7 +131,11 @@ public final class BackgroundMerges implements AutoCloseable {
         private Duration look(SchemaTableName name, Table table, Look look) {
             long start = node.clock().nanos();
             try {
-                List<TableMerger.Round> rounds = merger.slices(table).stream()
+                List<MergePlanner.Slice> slices = merger.slices(table);
+                if (!slices.isEmpty() && !roomy.get()) {
+                    return PAUSE;
+                }
+                List<TableMerger.Round> rounds = slices.stream()
                         .map(slice -> merger.round(name, table, look.urge(), slice::has))
                         .toList();
                 rounds.stream()

@@ -39,11 +39,11 @@ record MergePolicy(int buckets, Urge urge) {
 
     /** @param chain oldest first */
     List<MergeStep> steps(List<UnfinishedFile> chain) {
-        boolean loose = buckets > 1 && chain.getFirst().origin().kind() != FileOrigin.Kind.DEALT;
+        boolean loose = chain.getFirst().origin().kind() != FileOrigin.Kind.DEALT;
         if (urge == Urge.ASKED) {
             return cut(chain, loose ? 4 * dealBytes() : STEP_BYTES_MAX, loose);
         }
-        return loose ? dealOrJoin(chain) : joins(chain, WRITES_MAX);
+        return loose && buckets > 1 ? dealOrJoin(chain) : joins(chain, WRITES_MAX);
     }
 
     /** How many loose bytes are dealt at once. Every lookup reads the loose files, but every deal writes a file for each bucket. */

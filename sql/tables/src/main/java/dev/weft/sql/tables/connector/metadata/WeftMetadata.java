@@ -164,8 +164,12 @@ public final class WeftMetadata extends DefiningMetadata {
 
     @Override
     public ColumnHandle getMergeRowIdColumnHandle(ConnectorSession session, ConnectorTableHandle table) {
-        // This is the first that is heard of a change, while it is analysed, and so before it waits in any queue.
-        scope.hold(runningChanges.begin(nameResolver.writable(table).table()));
+        Relation.Table seen = nameResolver.writable(table).table();
+        // This is the first that is heard of a change, before it waits in any queue. One in a transaction will be
+        // refused.
+        if (!scope.spansStatements()) {
+            scope.hold(runningChanges.begin(seen));
+        }
         return ROW_ID;
     }
 
