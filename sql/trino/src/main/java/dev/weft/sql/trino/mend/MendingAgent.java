@@ -54,6 +54,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "NamedQueryMends",
             "ParquetMends",
             "PlanMends",
+            "ScalarCallMends",
             "SyntaxMends",
             "WindowSums");
 

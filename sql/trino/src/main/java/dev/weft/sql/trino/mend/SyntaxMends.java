@@ -7,19 +7,29 @@ import io.trino.spi.TrinoException;
 import io.trino.sql.tree.AnchorPattern;
 import io.trino.sql.tree.Corresponding;
 import io.trino.sql.tree.CreateView;
+import io.trino.sql.tree.DefaultTraversalVisitor;
 import io.trino.sql.tree.DoubleLiteral;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.Node;
+import io.trino.sql.tree.NodeLocation;
+import io.trino.sql.tree.Parameter;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.RangeQuantifier;
 import io.trino.sql.tree.RowDataType;
+import io.trino.sql.tree.Statement;
+import io.trino.sql.tree.TableFunctionArgument;
+import io.trino.sql.tree.TableFunctionInvocation;
+import io.trino.sql.tree.TableFunctionTableArgument;
 import io.trino.sql.tree.WindowSpecification;
 import io.trino.sql.tree.With;
 import java.lang.invoke.MethodHandle;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice, and the text that it stores for a view. */
 public final class SyntaxMends {
@@ -60,6 +70,35 @@ public final class SyntaxMends {
                                 : name.getValue().toLowerCase(Locale.ENGLISH));
             default -> null;
         };
+    }
+
+    @Fault(
+            is = "Parameters in the input of a table function are not counted, so no values can be given for them",
+            cure = "They are",
+            test = "`ScalarPredictTest`")
+    @Mend("execution/ParameterExtractor.extractParameters")
+    public static List<Parameter> findParameters(MethodHandle original, Statement statement) {
+        Set<Parameter> found = new TreeSet<>(Comparator.comparing(
+                parameter -> parameter.getLocation().orElseThrow(),
+                Comparator.comparingInt(NodeLocation::getLineNumber).thenComparingInt(NodeLocation::getColumnNumber)));
+        new DefaultTraversalVisitor<Void>() {
+            @Override
+            protected Void visitParameter(Parameter parameter, Void context) {
+                found.add(parameter);
+                return null;
+            }
+
+            @Override
+            protected Void visitTableFunctionInvocation(TableFunctionInvocation call, Void context) {
+                for (TableFunctionArgument argument : call.getArguments()) {
+                    if (argument.getValue() instanceof TableFunctionTableArgument table) {
+                        table.getChildren().forEach(this::process);
+                    }
+                }
+                return super.visitTableFunctionInvocation(call, context);
+            }
+        }.process(statement);
+        return List.copyOf(found);
     }
 
     /** Trino checks a view with its parameters, but stores it with their question marks. */

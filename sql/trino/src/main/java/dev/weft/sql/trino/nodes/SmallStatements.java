@@ -133,7 +133,7 @@ public final class SmallStatements {
     }
 
     private Size size(PlanNode node, Session session) {
-        if (node instanceof TableFinishNode || node instanceof UnnestNode) {
+        if (node instanceof TableFinishNode || node instanceof UnnestNode || DealRows.isDealtTo(node)) {
             return Size.UNKNOWN;
         }
         List<Size> inputs =

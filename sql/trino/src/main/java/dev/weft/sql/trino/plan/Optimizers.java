@@ -6,7 +6,10 @@ import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
 import dev.weft.sql.trino.mend.RangeFrames;
 import dev.weft.sql.trino.mend.SubqueryComparisons;
+import dev.weft.sql.trino.nodes.DealRows;
 import dev.weft.sql.trino.nodes.WorkerWait;
+import io.trino.cost.StatsCalculator;
+import io.trino.cost.TaskCountEstimator;
 import io.trino.metadata.Metadata;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.planner.PlanOptimizers;
@@ -41,13 +44,21 @@ public final class Optimizers implements PlanOptimizersFactory {
             WeighPlans weighPlans,
             ViewBarriers barriers,
             OneResult oneResult,
+            StatsCalculator statistics,
+            TaskCountEstimator nodes,
             PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
+        var dealRows = new DealRows(statistics, nodes);
         var twins = new Twins(metadata);
         optimizers.add(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, new AnswerFromManifests(planner));
+        optimizers.add(indexOf("RemoveEmptyWrites", optimizers), dealRows::countNodes);
+        optimizers.add(indexOf("PushTableWriteThroughUnion", optimizers) + 1, dealRows);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
-        optimizers.add(indexOf("PostSubqueryPredicateCleanup", optimizers) + 1, new NarrowSharedResults());
+        optimizers.add(indexOf("SimplifyAfterPredicatePushdown", optimizers) + 1, new SpareRowFunctions());
+        optimizers.addAll(
+                indexOf("PostSubqueryPredicateCleanup", optimizers) + 1,
+                List.of(new NarrowSharedResults(), new SpareRowFunctions()));
         optimizers.add(indexOf("Phase2", optimizers) + 1, new SubqueryComparisons(planner));
         optimizers.addAll(
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1,
@@ -55,6 +66,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
                 workerWait,
+                new BatchScalarCalls(),
                 oneResult,
                 new WhenRepeatable(new NumberLaterSymbolsApart()),
                 new CheckAssignments(planner),
