@@ -33,8 +33,29 @@ public record Bins(List<Double> knots, float height) {
                 above = middle;
             }
         }
-        double from = knots.get(below);
-        return (float) (below + Math.clamp((number - from) / (knots.get(below + 1) - from), 0, 1));
+        return placeOf(number, below, knots.get(below), knots.get(below + 1));
+    }
+
+    /**
+     * For each number, the last among the first of some ascending values that is not above it, or 0 if all are. The searches go
+     * step by step together and without a branch, so that the processor can overlap them.
+     */
+    static int[] lastNotAbove(double[] numbers, double[] values, int count) {
+        int[] below = new int[numbers.length];
+        for (int left = count; left > 1; left -= left >> 1) {
+            int step = left >> 1;
+            for (int index = 0; index < numbers.length; index++) {
+                // Adding 0 clears the sign of -0.
+                long less = Double.doubleToRawLongBits(numbers[index] - values[below[index] + step] + 0.0) >> 63;
+                below[index] += step & ~(int) less;
+            }
+        }
+        return below;
+    }
+
+    static float placeOf(double number, int below, double from, double to) {
+        double onward = (number - from) / (to - from);
+        return (float) (below + (onward < 0 ? 0 : onward > 1 ? 1 : onward));
     }
 
     /**

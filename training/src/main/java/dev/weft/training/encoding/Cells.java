@@ -59,6 +59,13 @@ public interface Cells {
         }
     }
 
+    /** The {@link #numberOrNaN} of each of some rows. */
+    default void numbers(int[] rows, double[] into) {
+        for (int index = 0; index < rows.length; index++) {
+            into[index] = numberOrNaN(rows[index]);
+        }
+    }
+
     /** Gives the texts of those of some rows that are not NULL, each with a count. One text may come several times. */
     default void countTexts(int[] rows, ObjLongConsumer<String> consumer) {
         for (int row : rows) {

@@ -1,5 +1,7 @@
 package dev.weft.training.encoding;
 
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn.Kind;
@@ -9,8 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 
-/** Applies an encoding's features to rows, whose columns it finds by name. It is not thread-safe. */
+/** Applies an encoding's features to rows, whose columns it finds by name. It is thread-safe. */
 public final class FeatureEncoder {
     /** Writes one feature into its place in a row of zeros. */
     public interface Writer {
@@ -22,23 +25,24 @@ public final class FeatureEncoder {
         int position(Cells cells, int row);
     }
 
-    private record Binding(int column, int offset, Writer writer) {}
+    private record Binding(int column, Span inputs, ColumnEncoder encoder) {}
 
     private final List<Binding> bindings = new ArrayList<>();
     private final List<Feature.Embedded> embedded;
     private final List<CrossEncoder> crosses;
     private final List<SourceColumn> columns;
-    private final float[] encoded;
 
     public FeatureEncoder(Encoding encoding, List<SourceColumn> columns) {
         check(encoding, columns);
         int offset = 0;
+        ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
         for (Feature feature : encoding.features()) {
-            int position = SourceColumn.positionOf(feature.column(), columns);
-            bindings.add(new Binding(position, offset, writer(feature)));
+            bindings.add(new Binding(
+                    positions.applyAsInt(feature.column()),
+                    Span.of(feature.width()).shift(offset),
+                    ColumnEncoder.of(feature)));
             offset += feature.width();
         }
-        encoded = new float[offset];
         embedded = encoding.embedded();
         crosses = encoding.crosses().stream()
                 .map(cross -> new CrossEncoder(encoding, cross, columns))
@@ -48,19 +52,26 @@ public final class FeatureEncoder {
 
     /** Throws unless every feature has a column whose values mean what they meant when it was fitted. */
     public static void check(Encoding encoding, List<SourceColumn> columns) {
+        ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
         for (Feature feature : encoding.features()) {
-            checkKind(feature, columns.get(SourceColumn.positionOf(feature.column(), columns)));
+            checkKind(feature, columns.get(positions.applyAsInt(feature.column())));
         }
         FittedTypes.check(encoding, columns);
     }
 
-    /** Encodes one row. The returned array is overwritten by the next call. */
-    public float[] encode(RowPage rowPage, int row) {
-        Arrays.fill(encoded, 0);
+    /** Encodes some rows, a column at a time, into the first rows of a matrix of zeros. That has the inputs from some one on. */
+    public void encode(RowPage rowPage, int[] rows, int firstInput, Matrix into) {
+        Span wanted = Span.of(into.cols()).shift(firstInput);
         for (Binding binding : bindings) {
-            binding.writer().write(rowPage.column(binding.column()), row, encoded, binding.offset());
+            if (binding.inputs().overlaps(wanted)) {
+                binding.encoder()
+                        .write(
+                                rowPage.column(binding.column()),
+                                rows,
+                                into,
+                                binding.inputs().from() - firstInput);
+            }
         }
-        return encoded;
     }
 
     /** Some rows of a sparse input, followed by empty ones up to a count. */

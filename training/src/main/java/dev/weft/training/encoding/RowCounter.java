@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -33,9 +34,10 @@ public final class RowCounter {
 
     public RowCounter(Encoding encoding, List<SourceColumn> columns) {
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
+        ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
         features = encoding.features().stream()
-                .map(feature -> new Column(
-                        feature.column(), SourceColumn.positionOf(feature.column(), columns), unknownsOf(feature)))
+                .map(feature ->
+                        new Column(feature.column(), positions.applyAsInt(feature.column()), unknownsOf(feature)))
                 .toList();
         unknownValues = new long[features.size()];
     }

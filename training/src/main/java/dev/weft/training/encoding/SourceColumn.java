@@ -1,6 +1,9 @@
 package dev.weft.training.encoding;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** A column of a source or of an input to score, with its SQL type and what the encoding makes of that type. */
@@ -19,6 +22,18 @@ public record SourceColumn(String name, String type, Kind kind) {
 
     public boolean isMap() {
         return type.startsWith("map(");
+    }
+
+    /** Does as {@link #positionOf} does, in a time that does not grow with the number of columns. */
+    public static ToIntFunction<String> positionsIn(List<SourceColumn> columns) {
+        Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (int position = 0; position < columns.size(); position++) {
+            positions.merge(columns.get(position).name(), position, (_, _) -> -1);
+        }
+        return name -> {
+            int position = positions.getOrDefault(name, -1);
+            return position >= 0 ? position : positionOf(name, columns);
+        };
     }
 
     public static int positionOf(String name, List<SourceColumn> columns) {

@@ -6,15 +6,16 @@ import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.language.WholeOperator;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.product.Products;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.model.ModelException;
-import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** A scoring step, ready to run. A matrix of the state that is only multiplied by is never held whole. */
 final class ForwardPass {
@@ -154,37 +155,63 @@ final class ForwardPass {
                 .sum();
     }
 
-    /**
-     * @param predictions is shown the result, whose memory is freed when it returns
-     */
-    void run(VersionWeights weights, long iteration, Examples examples, Consumer<Matrix> predictions) {
-        Arena[] arenas = new Arena[operators.size()];
-        Matrix[] values = new Matrix[operators.size()];
-        try {
-            for (int position = 0; position <= result; position++) {
-                if (lastUse[position] < 0) {
-                    continue;
-                }
-                Operator operator = operators.get(position);
-                arenas[position] = Arena.ofConfined();
-                values[position] = Matrix.allocate(
-                        arenas[position],
-                        operator.shape().rows(),
-                        operator.shape().cols());
-                compute(position, values, weights, iteration, examples);
-                for (int input : operator.inputs()) {
-                    if (lastUse[input] == position) {
-                        free(arenas, input);
-                    }
-                }
+    /** The size of that state in a node's cache, where a matrix that is multiplied by as integers is kept as those. */
+    long cachedBytes() {
+        Map<Stored, Long> savings = new HashMap<>();
+        for (Operator operator : operators) {
+            if (operator instanceof Operator.Product product && stored(product).isPresent()) {
+                int terms = operators.get(product.left()).shape().cols();
+                int cols = product.shape().cols();
+                long saved = (long) terms * cols * Float.BYTES
+                        - Products.rightBytes(terms, cols, product.summation().right());
+                savings.merge(stored(product).orElseThrow(), Math.max(0, saved), Math::min);
             }
-            predictions.accept(values[result]);
-        } finally {
-            IntStream.range(0, arenas.length).forEach(position -> free(arenas, position));
         }
+        // A matrix that is also used transposed is kept twice.
+        return stateBytes()
+                - savings.entrySet().stream()
+                        .filter(use -> !savings.containsKey(
+                                new Stored(use.getKey().slot(), !use.getKey().transposed())))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
     }
 
-    private void compute(int position, Matrix[] values, VersionWeights weights, long iteration, Examples examples) {
+    /** @param predictions is shown the result, whose memory is given back when it returns */
+    void run(
+            VersionWeights weights,
+            long iteration,
+            Examples examples,
+            Workspace workspace,
+            Consumer<Matrix> predictions) {
+        Matrix[] values = new Matrix[operators.size()];
+        for (int position = 0; position <= result; position++) {
+            if (lastUse[position] < 0) {
+                continue;
+            }
+            Operator operator = operators.get(position);
+            values[position] =
+                    workspace.take(operator.shape().rows(), operator.shape().cols());
+            if (!(operator instanceof Operator.Apply)) {
+                values[position].clear();
+            }
+            compute(position, values, weights, iteration, examples, workspace);
+            for (int input : operator.inputs()) {
+                if (lastUse[input] == position) {
+                    workspace.giveBack(values[input]);
+                }
+            }
+        }
+        predictions.accept(values[result]);
+        workspace.giveBack(values[result]);
+    }
+
+    private void compute(
+            int position,
+            Matrix[] values,
+            VersionWeights weights,
+            long iteration,
+            Examples examples,
+            Workspace workspace) {
         Matrix out = values[position];
         switch (operators.get(position)) {
             case Operator.Batch batch -> examples.features(batch.firstColumn(), out);
@@ -194,16 +221,10 @@ final class ForwardPass {
             case Operator.Product product
             when stored(product).isPresent() -> {
                 Stored right = stored(product).orElseThrow();
-                weights.multiply(values[product.left()], right.slot(), right.transposed(), product.summation(), out);
+                weights.multiply(
+                        values[product.left()], right.slot(), right.transposed(), product.summation(), out, workspace);
             }
             default -> computed[position].compute(iteration, input -> values[input], out);
-        }
-    }
-
-    private static void free(Arena[] arenas, int position) {
-        if (arenas[position] != null) {
-            arenas[position].close();
-            arenas[position] = null;
         }
     }
 }

@@ -58,31 +58,32 @@ final class PanelCache {
         return budgetBytes;
     }
 
-    /** Continues {@code sums} with {@code left} times a part of the weights. Both are as wide as that part's sides. */
     void multiply(Matrix left, RightOperand rightOperand, Matrix sums) {
+        try (var workspace = new Workspace(0)) {
+            multiply(left, rightOperand, sums, workspace);
+        }
+    }
+
+    /** Continues {@code sums} with {@code left} times a part of the weights. Both are as wide as that part's sides. */
+    void multiply(Matrix left, RightOperand rightOperand, Matrix sums, Workspace workspace) {
         Span rows = Span.of(left.rows());
         for (Span inner : cut(rightOperand.inner())) {
-            try (Arena arena = Arena.ofConfined()) {
-                Matrix slice = left.window(
-                        new Rect(rows, inner.shift(-rightOperand.inner().from())));
-                Packed packedLeft = Products.packLeft(
-                        slice,
-                        false,
-                        false,
-                        rightOperand.left(),
-                        arena.allocate(
-                                Products.leftBytes(slice.rows(), slice.cols(), rightOperand.left()), Matrix.ALIGNMENT));
-                for (Span outer : cut(rightOperand.outer())) {
-                    ScoringThrottle.awaitTurn();
-                    Rect rect = rightOperand.transposed() ? new Rect(outer, inner) : new Rect(inner, outer);
-                    multiply(
-                            packedLeft,
-                            rightOperand,
-                            rect,
-                            sums.window(new Rect(
-                                    rows, outer.shift(-rightOperand.outer().from()))));
-                }
+            Matrix slice =
+                    left.window(new Rect(rows, inner.shift(-rightOperand.inner().from())));
+            long bytes = Products.leftBytes(slice.rows(), slice.cols(), rightOperand.left());
+            Matrix room = workspace.take(1, Math.toIntExact(Math.ceilDiv(bytes, Float.BYTES)));
+            Packed packedLeft = Products.packLeft(slice, false, false, rightOperand.left(), room.data());
+            for (Span outer : cut(rightOperand.outer())) {
+                ScoringThrottle.awaitTurn();
+                Rect rect = rightOperand.transposed() ? new Rect(outer, inner) : new Rect(inner, outer);
+                multiply(
+                        packedLeft,
+                        rightOperand,
+                        rect,
+                        sums.window(
+                                new Rect(rows, outer.shift(-rightOperand.outer().from()))));
             }
+            workspace.giveBack(room);
         }
     }
 

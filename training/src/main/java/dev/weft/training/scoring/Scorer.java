@@ -1,5 +1,7 @@
 package dev.weft.training.scoring;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.Heap;
 import dev.weft.executor.NodeMemory;
 import dev.weft.language.Operator;
@@ -13,14 +15,14 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.metrics.Probabilities;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -33,6 +35,11 @@ import java.util.stream.IntStream;
 /** Scores rows with one version of a model. It is thread-safe. */
 public final class Scorer {
     private static final long ACTIVATION_BYTES_MAX = 8L << 20;
+
+    /** A chunk's matrices should stay in a core's own cache, unless each chunk has far more weights to read. */
+    private static final long ACTIVATION_BYTES_IN_CACHE = 256 << 10;
+
+    private static final int WEIGHT_BYTES_FOR_ONE_OF_ACTIVATION = 16;
     private static final int CHUNK_ROWS_MAX = 512;
     private static final int CHUNK_ROWS_MIN = 8;
 
@@ -51,6 +58,11 @@ public final class Scorer {
     /** The predictions of the smallest chunk go on the heap, and may take a sixteenth of it. */
     private static final long RESULT_WIDTH_MAX = Heap.BYTES / 16 / CHUNK_ROWS_MIN / Double.BYTES;
 
+    /** With fewer rows, a product waits for its weights to come from memory. */
+    private static final int SHARED_ROWS_MIN = 64;
+
+    private static final int ENCODERS_KEPT = 2;
+
     public interface Predictions {
         /** @param values a classifier's probabilities, or else the row of {@code PREDICT}; the next call overwrites it */
         void accept(int row, double[] values);
@@ -61,7 +73,11 @@ public final class Scorer {
     private final Encoding encoding;
     private final Map<Integer, ForwardPass> byRows = new ConcurrentHashMap<>();
     private final NodeMemory memory;
+    private final ScoringThreads threads;
     private final VersionWeights weights;
+    private final long workForARow;
+    private final Cache<List<SourceColumn>, FeatureEncoder> encoders =
+            CacheBuilder.newBuilder().maximumSize(ENCODERS_KEPT).build();
     private final int chunkRows;
     private final int width;
     private final long briefRows;
@@ -74,32 +90,34 @@ public final class Scorer {
             long version,
             Encoding encoding,
             NodeMemory memory,
+            ScoringThreads threads,
             Function<ForwardPass, VersionWeights> weights) {
         this.program = program;
         this.version = version;
         this.encoding = encoding;
         this.memory = memory;
+        this.threads = threads;
         this.logits = standardNetwork ? Optional.of(false) : Optional.empty();
         ForwardPass smallest = forward(CHUNK_ROWS_MIN);
         this.weights = weights.apply(smallest);
         chunkRows = chunkRows(smallest);
+        workForARow = smallest.stateBytes() / Float.BYTES;
         width = smallest.resultWidth();
         if (width > RESULT_WIDTH_MAX) {
             throw new ModelException(
                     ModelException.Reason.TOO_LARGE,
                     "PREDICT has %d columns, and a node's memory limit allows %d".formatted(width, RESULT_WIDTH_MAX));
         }
-        briefRows = Math.min(
-                SLICE_ROWS_MAX,
-                Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), SLICE_RESULT_BYTES / Double.BYTES / width));
+        briefRows = Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), resultRowsMax());
     }
 
     private static int chunkRows(ForwardPass smallest) {
         long rowsOfFreePass = PASS_BYTES_FREE * CHUNK_ROWS_MIN / smallest.exampleBytes();
-        return Integer.highestOneBit(Math.clamp(
-                Math.min(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), rowsOfFreePass),
-                CHUNK_ROWS_MIN,
-                CHUNK_ROWS_MAX));
+        long rowBytes = (long) Float.BYTES * smallest.widthMax();
+        long bestBytes =
+                Math.max(ACTIVATION_BYTES_IN_CACHE, smallest.cachedBytes() / WEIGHT_BYTES_FOR_ONE_OF_ACTIVATION);
+        long bestRows = Math.min(ACTIVATION_BYTES_MAX / rowBytes, Math.max(SHARED_ROWS_MIN, bestBytes / rowBytes));
+        return Integer.highestOneBit(Math.clamp(Math.min(bestRows, rowsOfFreePass), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
     }
 
     /** What a job's check of its held-out rows borrows from a node at a time, and what the job must therefore leave free there. */
@@ -119,9 +137,24 @@ public final class Scorer {
         }
     }
 
-    /** How many rows to score at a time: enough to be efficient, and otherwise little work with a small result. */
+    /** How many rows to score at a time: enough to keep every core busy, and otherwise little work with a small result. */
     public int sliceRows() {
-        return (int) Math.max(1, briefRows / chunkRows) * chunkRows;
+        long wanted = Math.max(briefRows / chunkRows, 2L * threads.cores);
+        return (int) Math.max(1, Math.min(wanted, resultRowsMax() / chunkRows)) * chunkRows;
+    }
+
+    private int resultRowsMax() {
+        return Math.min(SLICE_ROWS_MAX, SLICE_RESULT_BYTES / Double.BYTES / width);
+    }
+
+    /** About how many multiplications a row takes. */
+    public long workForARow() {
+        return workForARow;
+    }
+
+    /** The encoder for rows with these columns, which is cached. */
+    public FeatureEncoder encoderOf(List<SourceColumn> columns) {
+        return encoders.asMap().computeIfAbsent(columns, _ -> new FeatureEncoder(encoding, columns));
     }
 
     /** Whether so many rows take this node a moment, and other nodes nothing. */
@@ -156,13 +189,15 @@ public final class Scorer {
 
     private boolean missesOneOnTrialRows() {
         boolean[] missed = {false};
-        run(forward(CHUNK_ROWS_MIN), new TrialRows(encoding.features()), result -> {
-            double[] values = new double[width];
-            for (int row = 0; row < result.rows(); row++) {
-                copyRow(result, row, values);
-                missed[0] |= Probabilities.missesOne(values);
-            }
-        });
+        try (var workspace = new Workspace(0)) {
+            run(forward(CHUNK_ROWS_MIN), new TrialRows(encoding.features()), workspace, result -> {
+                double[] values = new double[width];
+                for (int row = 0; row < result.rows(); row++) {
+                    copyRow(result, row, values);
+                    missed[0] |= Probabilities.missesOne(values);
+                }
+            });
+        }
         return missed[0];
     }
 
@@ -183,17 +218,63 @@ public final class Scorer {
         if (rows.length > chunkRows && encoder.rowsToEncodeAtOnce(rowPage, rows) == rows.length) {
             for (Operator.Lookup lookup : forward(chunkRows).lookups()) {
                 weights.vectors()
-                        .prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+                        .prefetch(lookup.slot(), () -> encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
             }
         }
-        for (int first = 0; first < rows.length; ) {
+        // Other work has no helpers, since theirs would be charged to the clients' quota. A pass that borrows memory
+        // has none either.
+        if (ScoringThrottle.isPacing()
+                && sliceRows() > chunkRows
+                && forward(chunkRows).peakBytes() <= PASS_BYTES_FREE) {
+            for (int first = 0; first < rows.length; first += sliceRows()) {
+                share(
+                        new EncodedRows(encoder, rowPage, rows),
+                        new Span(first, Math.min(rows.length, first + sliceRows())),
+                        ofLogits,
+                        predictions);
+            }
+            return;
+        }
+        try (var workspace = new Workspace(PASS_BYTES_FREE)) {
+            score(new EncodedRows(encoder, rowPage, rows), Span.of(rows.length), ofLogits, workspace, predictions);
+        }
+    }
+
+    /** Scores a slice on all the paced threads that are free, and reports it from this one. */
+    private void share(EncodedRows all, Span slice, boolean ofLogits, Predictions predictions) {
+        int each = Math.min(
+                chunkRows, Math.max(SHARED_ROWS_MIN, Integer.highestOneBit(slice.length() / threads.cores / 2)));
+        double[] results = new double[slice.length() * width];
+        Predictions keep = (row, values) -> System.arraycopy(values, 0, results, (row - slice.from()) * width, width);
+        SharedPieces.run(Math.ceilDiv(slice.length(), each), threads.cores, threads.paced, pieces -> {
+            try (var workspace = new Workspace(PASS_BYTES_FREE)) {
+                for (int piece = pieces.next(); piece >= 0; piece = pieces.next()) {
+                    score(
+                            all,
+                            Span.of(each).shift(slice.from() + piece * each).intersect(slice),
+                            ofLogits,
+                            workspace,
+                            keep);
+                }
+            }
+        });
+        double[] values = new double[width];
+        for (int row = 0; row < slice.length(); row++) {
+            System.arraycopy(results, row * width, values, 0, width);
+            predictions.accept(slice.from() + row, values);
+        }
+    }
+
+    private void score(EncodedRows all, Span part, boolean ofLogits, Workspace workspace, Predictions predictions) {
+        for (int first = part.from(); first < part.to(); ) {
             ScoringThrottle.awaitTurn();
-            int[] next = Arrays.copyOfRange(rows, first, Math.min(rows.length, first + chunkRows));
-            Span chunk = Span.of(encoder.rowsToEncodeAtOnce(rowPage, next)).shift(first);
+            int[] next = Arrays.copyOfRange(all.rows(), first, Math.min(part.to(), first + chunkRows));
+            Span chunk =
+                    Span.of(all.encoder().rowsToEncodeAtOnce(all.page(), next)).shift(first);
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             ForwardPass pass = forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
-            var examples = new EncodedRows(encoder, rowPage, Arrays.copyOf(next, chunk.length()));
-            run(pass, examples, result -> report(result, ofLogits, chunk, predictions));
+            var examples = new EncodedRows(all.encoder(), all.page(), Arrays.copyOf(next, chunk.length()));
+            run(pass, examples, workspace, result -> report(result, ofLogits, chunk, predictions));
             first = chunk.to();
         }
     }
@@ -217,26 +298,21 @@ public final class Scorer {
         return counts;
     }
 
-    private void run(ForwardPass pass, ForwardPass.Examples examples, Consumer<Matrix> result) {
-        try (NodeMemory.Loan _ = pass.peakBytes() <= PASS_BYTES_FREE
-                ? NodeMemory.Loan.NOTHING
-                : Loans.take(memory, pass.peakBytes(), "Scoring with this model's PREDICT")) {
-            pass.run(weights, version + 1, examples, result);
+    private void run(ForwardPass pass, ForwardPass.Examples examples, Workspace workspace, Consumer<Matrix> result) {
+        if (pass.peakBytes() <= PASS_BYTES_FREE) {
+            pass.run(weights, version + 1, examples, workspace, result);
+            return;
+        }
+        try (NodeMemory.Loan _ = Loans.take(memory, pass.peakBytes(), "Scoring with this model's PREDICT");
+                var borrowed = new Workspace(0)) {
+            pass.run(weights, version + 1, examples, borrowed, result);
         }
     }
 
     private record EncodedRows(FeatureEncoder encoder, RowPage page, int[] rows) implements ForwardPass.Examples {
         @Override
         public void features(int firstColumn, Matrix into) {
-            for (int row = 0; row < rows.length; row++) {
-                MemorySegment.copy(
-                        encoder.encode(page, rows[row]),
-                        firstColumn,
-                        into.data(),
-                        ValueLayout.JAVA_FLOAT,
-                        into.byteOffset(row, 0),
-                        into.cols());
-            }
+            encoder.encode(page, rows, firstColumn, into);
         }
 
         @Override

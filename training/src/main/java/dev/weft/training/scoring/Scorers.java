@@ -107,8 +107,9 @@ public final class Scorers implements AutoCloseable {
                 subject.version().number(),
                 subject.model().encoding(store),
                 memory,
+                scoringThreads,
                 forward -> {
-                    boolean fits = forward.stateBytes() <= panelCache.budgetBytes();
+                    boolean fits = forward.cachedBytes() <= panelCache.budgetBytes();
                     return new VersionWeights(
                             store,
                             versionManifest,

@@ -25,6 +25,7 @@ final class ScoringThreads implements AutoCloseable {
     private final List<ExecutorService> all = new ArrayList<>();
     private volatile CpuQuota cpuQuota;
 
+    final int cores;
     final ExecutorService prompt;
     final Executor paced;
     final Executor promptVisits;
@@ -33,6 +34,7 @@ final class ScoringThreads implements AutoCloseable {
     final Executor pacedVisits;
 
     ScoringThreads(int threads) {
+        cores = threads;
         prompt = pool("score-", threads + 1, new LinkedBlockingQueue<>());
         paced = pacing(pool("score-paced-", threads + 1, new LinkedBlockingQueue<>()));
         promptVisits = pool("score-holder-", threads, new LinkedBlockingQueue<>());

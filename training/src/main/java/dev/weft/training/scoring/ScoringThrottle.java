@@ -70,7 +70,7 @@ final class ScoringThrottle {
         chargedNanos = now;
     }
 
-    private static CancellationException cancelled() {
+    static CancellationException cancelled() {
         return new CancellationException("Scoring was cancelled");
     }
 }

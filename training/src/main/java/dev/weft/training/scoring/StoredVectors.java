@@ -18,6 +18,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.training.model.SharedLoading;
 import dev.weft.training.version.StoredRun;
 import dev.weft.training.version.StoredShard;
 import io.airlift.log.Logger;
@@ -43,6 +44,10 @@ import java.util.stream.IntStream;
  */
 final class StoredVectors {
     private static final long ROW_BYTES_MAX = Heap.BYTES / 16;
+
+    /** For the tables that are copied whole, each of which may take half. */
+    private static final long COPY_BYTES_MAX = Math.min(Heap.BYTES / 32, 128 << 20);
+
     private static final long KEY_BYTES_MAX = Heap.BYTES / 24;
     static final int ENTRY_BYTES = 120;
     private static final int PREFETCHES_IN_CACHE = 4;
@@ -50,7 +55,7 @@ final class StoredVectors {
     private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int FIRST_KEYS = -1;
-    private static final float[] NOT_STORED = {};
+    static final float[] NOT_STORED = {};
 
     /** One slot of a keyed table, in one version. */
     record Source(FileRef manifest, Slot slot) {}
@@ -69,6 +74,8 @@ final class StoredVectors {
     private final Store store;
     private final Cache<Row, float[]> rows;
     private final Cache<KeyPage, long[]> keyPages;
+    private final Cache<Source, WholeVectors> copies;
+    private final SharedLoading<Source, WholeVectors> copying;
 
     /** @param visits runs what other nodes ask for, which must not keep the carrier of a call's virtual thread */
     StoredVectors(ClusterNode node, Store store, Executor visits, Duration keptWhenIdle) {
@@ -84,6 +91,13 @@ final class StoredVectors {
                 .maximumWeight(KEY_BYTES_MAX)
                 .<KeyPage, long[]>weigher((_, keys) -> ENTRY_BYTES + keys.length * Long.BYTES)
                 .build();
+        copies = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .expireAfterAccess(keptWhenIdle)
+                .maximumWeight(COPY_BYTES_MAX)
+                .<Source, WholeVectors>weigher((_, copy) -> copy.bytes())
+                .build();
+        copying = new SharedLoading<>(copies);
         node.rpc()
                 .handleWithBytes(
                         FIND,
@@ -120,6 +134,7 @@ final class StoredVectors {
 
     /** Frees what has been idle for long. */
     void evict() {
+        copies.cleanUp();
         rows.cleanUp();
         keyPages.cleanUp();
     }
@@ -132,8 +147,27 @@ final class StoredVectors {
         }
     }
 
+    /** Copies a small table for work that is long enough to repay that. No copy drives out another, which would soon be made again. */
+    Optional<WholeVectors> copyOf(Source source, List<StoredShard> shards) {
+        WholeVectors known = copies.getIfPresent(source);
+        if (known != null || shards.isEmpty() || !ScoringThrottle.isPacing()) {
+            return Optional.ofNullable(known);
+        }
+        long bytes = WholeVectors.bytesOf(shards, source.slot());
+        long used =
+                copies.asMap().values().stream().mapToLong(WholeVectors::bytes).sum();
+        return bytes <= Math.min(COPY_BYTES_MAX / 2, COPY_BYTES_MAX - used)
+                ? Optional.of(copying.get(source, _ -> new WholeVectors(store, shards, source.slot())))
+                : Optional.empty();
+    }
+
     private float[][] fetch(Source source, List<StoredShard> shards, long[] keys) {
         float[][] found = new float[keys.length][];
+        Optional<WholeVectors> copy = copyOf(source, shards);
+        if (copy.isPresent()) {
+            Arrays.setAll(found, index -> copy.get().rowOf(keys[index]));
+            return found;
+        }
         Arrays.setAll(found, index -> rows.getIfPresent(new Row(source, keys[index])));
         Map<Search, int[]> remote = new IdentityHashMap<>();
         BiConsumer<int[], float[][]> keep = (indices, answers) -> {

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The keyed tables of one version, for scoring. It is thread-safe. */
@@ -73,12 +74,17 @@ public final class VersionVectors {
     }
 
     /** Fetches the vectors that several lookups will need, so that each node that stores some is asked only once. */
-    void prefetch(Slot slot, SparseRows input) {
-        stored.prefetch(
-                new StoredVectors.Source(manifest, slot),
-                tableOf(slot),
-                shards.get(tableOf(slot)),
-                input.distinct(Span.of(input.rows())).keys());
+    void prefetch(Slot slot, Supplier<SparseRows> keys) {
+        var source = new StoredVectors.Source(manifest, slot);
+        KeyedTable table = tableOf(slot);
+        if (stored.copyOf(source, shards.get(table)).isEmpty()) {
+            SparseRows input = keys.get();
+            stored.prefetch(
+                    source,
+                    table,
+                    shards.get(table),
+                    input.distinct(Span.of(input.rows())).keys());
+        }
     }
 
     private KeyedTable tableOf(Slot slot) {

@@ -48,7 +48,8 @@ record VersionWeights(
     }
 
     /** @param product all zeros */
-    void multiply(Matrix left, Slot slot, boolean transposed, Summation summation, Matrix product) {
+    void multiply(
+            Matrix left, Slot slot, boolean transposed, Summation summation, Matrix product, Workspace workspace) {
         List<StoredTile> tiles = contents.tilesOf(slot);
         long elements = tiles.stream().mapToLong(tile -> tile.rect().elements()).sum();
         if (elements != (long) left.cols() * product.cols()) {
@@ -65,7 +66,8 @@ record VersionWeights(
             panels.multiply(
                     left.window(new Rect(rows, rightOperand.inner())),
                     rightOperand,
-                    product.window(new Rect(rows, rightOperand.outer())));
+                    product.window(new Rect(rows, rightOperand.outer())),
+                    workspace);
         }
     }
 }

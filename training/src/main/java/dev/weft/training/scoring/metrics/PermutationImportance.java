@@ -13,6 +13,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -33,6 +34,10 @@ public final class PermutationImportance {
     private final PredictionTarget target;
     private final double quantile;
     private final List<SourceColumn> columns;
+
+    /** The columns as the sample keeps them. A number is kept as a time is, without its text, which only a label needs. */
+    private final List<SourceColumn> kept;
+
     private final RowSample sample = new RowSample();
 
     /**
@@ -44,31 +49,48 @@ public final class PermutationImportance {
         this.target = encoding.target().orElseThrow();
         this.quantile = quantile;
         this.columns = columns;
+        kept = columns.stream()
+                .map(column -> column.kind() == SourceColumn.Kind.NUMBER
+                                && !column.name().equalsIgnoreCase(target.column())
+                        ? new SourceColumn(column.name(), column.type(), SourceColumn.Kind.TIME)
+                        : column)
+                .toList();
     }
 
     public void add(RowPage page) {
         LabelEncoder labels = new LabelEncoder(target, columns);
+        long[] hashes = hashes(page);
         for (int row = 0; row < page.size(); row++) {
             int position = row;
             if (Double.isFinite(labels.actual(page, row))) {
-                sample.add(hash(page, row), () -> StoredRows.write(columns, page, position));
+                sample.add(hashes[row], () -> StoredRows.write(kept, page, position));
             }
         }
     }
 
-    /** Mixes in each element of a vector, since different vectors often share their usual hash. */
-    private long hash(RowPage page, int row) {
-        long hash = SEED;
+    private long[] hashes(RowPage page) {
+        long[] hashes = new long[page.size()];
+        long[] ofColumn = new long[page.size()];
+        Arrays.fill(hashes, SEED);
         for (int column = 0; column < columns.size(); column++) {
             Cells cells = page.column(column);
-            hash = RowHashes.combine(hash, cells.hash(row));
-            if (columns.get(column).kind() == SourceColumn.Kind.VECTOR && !cells.isNull(row)) {
-                double[] vector = new double[cells.length(row)];
-                cells.vector(row, vector);
-                for (double element : vector) {
-                    hash = RowHashes.combine(hash, Double.doubleToLongBits(element + 0.0));
-                }
+            boolean vectors = columns.get(column).kind() == SourceColumn.Kind.VECTOR;
+            cells.hashes(ofColumn);
+            for (int row = 0; row < hashes.length; row++) {
+                long hash = RowHashes.combine(hashes[row], ofColumn[row]);
+                hashes[row] = vectors && !cells.isNull(row) ? withElements(hash, cells, row) : hash;
             }
+        }
+        return hashes;
+    }
+
+    /** Mixes in each element of a vector, since different vectors often share their usual hash. */
+    private static long withElements(long before, Cells vectors, int row) {
+        double[] vector = new double[vectors.length(row)];
+        vectors.vector(row, vector);
+        long hash = before;
+        for (double element : vector) {
+            hash = RowHashes.combine(hash, Double.doubleToLongBits(element + 0.0));
         }
         return hash;
     }
@@ -131,7 +153,7 @@ public final class PermutationImportance {
         }
         return new RowPage(
                 positions.length,
-                StoredRows.read(columns, bytes.toByteArray()).page().columns().stream()
+                StoredRows.read(kept, bytes.toByteArray()).page().columns().stream()
                         .map(column -> StoredRows.reordered(column, positions))
                         .toList());
     }

@@ -1,6 +1,6 @@
 package dev.weft.training.scoring.metrics;
 
-import java.util.Arrays;
+import com.google.common.primitives.Doubles;
 
 /** A classifier's output for one row. */
 public final class Probabilities {
@@ -23,7 +23,7 @@ public final class Probabilities {
      * @param logits whether the program is known to predict logits, which may look like probabilities in some row
      */
     public static void normalize(double[] values, boolean logits) {
-        if (logits || missesOne(values) || Arrays.stream(values).anyMatch(value -> !(value >= 0))) {
+        if (logits || missesOne(values) || !(Doubles.min(values) >= 0)) {
             softmax(values);
         }
     }

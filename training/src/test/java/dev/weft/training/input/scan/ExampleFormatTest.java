@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tensor.Matrix;
 import dev.weft.training.encoding.Bins;
 import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Cells;
@@ -15,6 +16,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -82,12 +84,28 @@ final class ExampleFormatTest {
                             Map.of()),
                     new Values(9.0, null, 1.0, 2.0)));
 
+    private static float[] encoded(int row, int firstInput) {
+        Matrix inputs = Matrix.zeros(1, ENCODING.featureWidth() - firstInput);
+        new FeatureEncoder(ENCODING, COLUMNS).encode(ROWS, new int[] {row}, firstInput, inputs);
+        return inputs.data().toArray(ValueLayout.JAVA_FLOAT);
+    }
+
+    @Test
+    void theInputsMayBeTakenFromTheMiddleOfAnyFeatureOn() {
+        for (int row = 0; row < ROWS.size(); row++) {
+            float[] all = encoded(row, 0);
+            for (int first = 1; first < all.length; first++) {
+                assertThat(encoded(row, first)).isEqualTo(Arrays.copyOfRange(all, first, all.length));
+            }
+        }
+    }
+
     @Test
     void bothWaysOfReadingGiveTheInputsThatScoringGets() {
         ExampleFormat format = ExampleFormat.of(ENCODING);
         float[] dense = new float[format.width()];
         for (int row = 0; row < ROWS.size(); row++) {
-            float[] expected = new FeatureEncoder(ENCODING, COLUMNS).encode(ROWS, row);
+            float[] expected = encoded(row, 0);
             MemorySegment example = MemorySegment.ofBuffer(written(row).contents());
 
             var cursor = new ByteCursor(example, 0);
@@ -137,10 +155,8 @@ final class ExampleFormatTest {
 
     @Test
     void aNumberIsSharedBetweenTheKnotsAroundItAndANullIsInNoBin() {
-        var encoder = new FeatureEncoder(ENCODING, COLUMNS);
         int width = ENCODING.featureWidth();
-        assertThat(IntStream.range(0, 4)
-                        .mapToObj(row -> Arrays.copyOfRange(encoder.encode(ROWS, row), width - 5, width)))
+        assertThat(IntStream.range(0, 4).mapToObj(row -> encoded(row, width - 5)))
                 .containsExactly(
                         new float[] {3, 0, 0, 0, 0.5f},
                         new float[] {0, 1, 0, 0, 0},

@@ -2,13 +2,14 @@ package dev.weft.sql.models.scoring;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Step;
+import dev.weft.sql.spi.function.RowWiseHandle;
 import dev.weft.sql.spi.function.TwoStepHandle;
-import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SampleWeights;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
@@ -29,16 +30,17 @@ import java.util.function.Function;
  */
 public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Handle> {
 
-    public record Handle(String subject, ScoringInput input, Type labelType, boolean byThreshold, Step step)
-            implements ScoringHandle, TwoStepHandle {
+    public record Handle(
+            String subject, ScoringInput input, Type labelType, boolean byThreshold, long workForARow, Step step)
+            implements ScoringHandle, RowWiseHandle, TwoStepHandle {
         @Override
         public Handle partialStep() {
-            return new Handle(subject, input, labelType, byThreshold, Step.PARTIAL);
+            return new Handle(subject, input, labelType, byThreshold, workForARow, Step.PARTIAL);
         }
 
         @Override
         public Handle finalStep() {
-            return new Handle(subject, input, labelType, byThreshold, Step.FINAL);
+            return new Handle(subject, input, labelType, byThreshold, 0, Step.FINAL);
         }
     }
 
@@ -76,7 +78,13 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
                                 ? ThresholdRows.DESCRIPTOR
                                 : new MetricsRow(subject, target, labelType).descriptor())
                 .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, labelType, byThreshold, Step.WHOLE))
+                .handle(new Handle(
+                        Json.write(subject),
+                        input,
+                        labelType,
+                        byThreshold,
+                        scorers.of(subject).workForARow(),
+                        Step.WHOLE))
                 .build();
     }
 
@@ -88,6 +96,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
     private final class Processor extends PageProcessor {
         private final Subject subject;
         private final Handle handle;
+        private final List<SourceColumn> columns;
         private Metrics metrics;
         private RowCounter counter;
         private RowCounts counts = RowCounts.NONE;
@@ -96,6 +105,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             super(scorers, subject, derivation(subject, handle.input(), handle.step()));
             this.subject = subject;
             this.handle = handle;
+            columns = handle.input().derived().columns();
         }
 
         @Override
@@ -116,18 +126,15 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         private void score(Page page) {
             Scorer scorer = scorer();
             var rows = handle.input().derived().rows(page);
-            var labels = new LabelEncoder(target(), handle.input().derived().columns());
-            var features = new FeatureEncoder(
-                    scorer.encoding(), handle.input().derived().columns());
-            var weights = new SampleWeights(
-                    scorer.encoding(), handle.input().derived().columns());
+            var labels = new LabelEncoder(target(), columns);
+            var features = scorer.encoderOf(columns);
+            var weights = new SampleWeights(scorer.encoding(), columns);
             scorer.score(
                     features,
                     rows,
                     (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
             if (counter == null) {
-                counter = new RowCounter(
-                        scorer.encoding(), handle.input().derived().columns());
+                counter = new RowCounter(scorer.encoding(), columns);
             }
             counter.add(rows);
             counts = counts.plus(new RowCounts(0, 0, 0, scorer.rowsOfUnknownKeys(features, rows)));

@@ -10,7 +10,6 @@ import dev.weft.language.Step;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.sql.spi.statement.ResultRows;
-import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
 import dev.weft.training.scoring.metrics.PermutationImportance;
@@ -102,7 +101,7 @@ public final class ImportanceFunction extends ScoringFunction<ImportanceFunction
             if (step == Step.PARTIAL) {
                 return Optional.of(partialResult(importance.get().toBytes()));
             }
-            var encoder = new FeatureEncoder(scorer().encoding(), input.columns());
+            var encoder = scorer().encoderOf(input.columns());
             List<List<Object>> rows =
                     importance
                             .get()

@@ -6,9 +6,9 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.models.input.cells.ScalarForm;
-import dev.weft.training.encoding.Feature;
-import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.sql.spi.function.RowWiseHandle;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
@@ -30,7 +30,8 @@ import java.util.function.Function;
 public final class PredictFunction extends ScoringFunction<PredictFunction.Handle> {
     private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
 
-    public record Handle(String subject, ScoringInput input, Type predictionType) implements ScoringHandle {}
+    public record Handle(String subject, ScoringInput input, Type predictionType, long workForARow)
+            implements ScoringHandle, RowWiseHandle {}
 
     PredictFunction(Scorers scorers, EngineServices engine) {
         super(
@@ -45,18 +46,14 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
         Scorer scorer = scorers.of(subject);
-        ScoringInput input = inputs.apply(
-                scorer.encoding().features().stream().map(Feature::column).toList());
-        FeatureEncoder.check(scorer.encoding(), input.derived().columns());
-        Type predictionType = scorer.target().orElse(null) instanceof PredictionTarget.Classes classes
-                ? engine.type(classes.type())
-                : scorer.width() == 1 ? DOUBLE : NUMBERS;
+        ScoringInput input = unlabelled(subject, inputs);
+        Type predictionType = typeOfPrediction(scorer, engine);
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
                         List.of("prediction", "probabilities", "model_version"),
                         List.of(predictionType, NUMBERS, BIGINT)))
                 .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, predictionType))
+                .handle(new Handle(Json.write(subject), input, predictionType, scorer.workForARow()))
                 .build();
     }
 
@@ -68,6 +65,7 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
     private final class Processor extends PageProcessor {
         private final Subject subject;
         private final InputColumns input;
+        private final List<SourceColumn> columns;
         private final Type predictionType;
         private long rowsBefore;
 
@@ -75,6 +73,7 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             super(scorers, subject, handle.input().derivation(subject.model(), engine.expressions()));
             this.subject = subject;
             input = handle.input().derived();
+            columns = input.columns();
             predictionType = handle.predictionType();
         }
 
@@ -86,9 +85,9 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             BlockBuilder probabilities = NUMBERS.createBlockBuilder(null, rows);
             BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
             PredictionTarget target = scorer.target().orElse(null);
-            scorer.score(new FeatureEncoder(scorer.encoding(), input.columns()), input.rows(page), (row, values) -> {
+            scorer.score(scorer.encoderOf(columns), input.rows(page), (row, values) -> {
                 if (target instanceof PredictionTarget.Classes classes) {
-                    writeLikeliest(classes, values, predictions);
+                    writeLikeliest(classes, predictionType, values, predictions);
                     writeNumbers(values, probabilities);
                 } else {
                     writeQuantities(values, predictions);
@@ -101,18 +100,23 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             return Optional.of(new Page(predictions.build(), probabilities.build(), version, passThrough.build()));
         }
 
-        private void writeLikeliest(PredictionTarget.Classes classes, double[] probabilities, BlockBuilder out) {
-            if (Probabilities.areKnown(probabilities)) {
-                String likeliest = classes.values().get(Probabilities.likeliest(probabilities));
-                ScalarForm.of(predictionType).write(predictionType, likeliest, out);
-            } else {
-                out.appendNull();
-            }
-        }
-
         @Override
         Optional<Page> finish() {
             return Optional.empty();
+        }
+    }
+
+    static Type typeOfPrediction(Scorer scorer, EngineServices engine) {
+        return scorer.target().orElse(null) instanceof PredictionTarget.Classes classes
+                ? engine.type(classes.type())
+                : scorer.width() == 1 ? DOUBLE : NUMBERS;
+    }
+
+    static void writeLikeliest(PredictionTarget.Classes classes, Type type, double[] probabilities, BlockBuilder out) {
+        if (Probabilities.areKnown(probabilities)) {
+            ScalarForm.of(type).write(type, classes.values().get(Probabilities.likeliest(probabilities)), out);
+        } else {
+            out.appendNull();
         }
     }
 

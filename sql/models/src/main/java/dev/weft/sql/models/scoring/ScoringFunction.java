@@ -15,6 +15,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
@@ -93,6 +94,15 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
 
     /** @param input finds the model's columns of the given names in the function's input */
     abstract TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> input);
+
+    /** The input of a function that needs only the features. */
+    final ScoringInput unlabelled(Subject subject, Function<List<String>, ScoringInput> inputs) {
+        Encoding encoding = scorers.of(subject).encoding();
+        ScoringInput input =
+                inputs.apply(encoding.features().stream().map(Feature::column).toList());
+        FeatureEncoder.check(encoding, input.derived().columns());
+        return input;
+    }
 
     /** The input of a function that compares predictions with labels: the features, the label, and perhaps the rows' weight. */
     final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs) {

@@ -211,6 +211,19 @@ final class BlockCells implements Cells {
     }
 
     @Override
+    public void numbers(int[] rows, double[] into) {
+        if (form != ScalarForm.FLOATING || !(block instanceof LongArrayBlock doubles) || doubles.mayHaveNull()) {
+            Cells.super.numbers(rows, into);
+            return;
+        }
+        long[] bits = doubles.getRawValues();
+        int offset = doubles.getRawValuesOffset();
+        for (int index = 0; index < rows.length; index++) {
+            into[index] = Double.longBitsToDouble(bits[offset + rows[index]]);
+        }
+    }
+
+    @Override
     public void countTexts(int[] rows, ObjLongConsumer<String> consumer) {
         if (!(block instanceof DictionaryBlock coded && isWorthDecodingFirst(coded))) {
             Cells.super.countTexts(rows, consumer);

@@ -35,7 +35,7 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
                         fields.get(field).getType()))
                 .toList();
         List<Integer> positions =
-                wanted.stream().map(name -> SourceColumn.positionOf(name, all)).toList();
+                wanted.stream().map(SourceColumn.positionsIn(all)::applyAsInt).toList();
         return new InputColumns(
                 wanted,
                 positions.stream()
