@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param inputs how many of the network's inputs it becomes
  * @param nullShare of the rows that have a label; for the label itself, of all rows
  * @param otherShare of the rows, or of a bag's terms, whose value has no input of its own
+ * @param distribution of a feature's values, if one was recorded
  */
 public record ColumnReport(
         SourceColumn column,
@@ -18,10 +19,11 @@ public record ColumnReport(
         int inputs,
         double nullShare,
         Optional<Double> otherShare,
-        Optional<String> warning) {
+        Optional<String> warning,
+        Optional<Distribution> distribution) {
     /** This report with one more warning. */
     public ColumnReport warningOf(String more) {
         String all = warning.map(first -> first + ". " + more).orElse(more);
-        return new ColumnReport(column, role, encoding, inputs, nullShare, otherShare, Optional.of(all));
+        return new ColumnReport(column, role, encoding, inputs, nullShare, otherShare, Optional.of(all), distribution);
     }
 }

@@ -1,9 +1,11 @@
 package dev.weft.training.encoding;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,15 +16,31 @@ import java.util.TreeMap;
  * @param unlabelled those whose label is NULL
  * @param unknownLabels those of a class that the model lacks, or of a wild quantity
  * @param unknownValues by feature, the rows in which it tells the model nothing. Features without such rows are left out
+ * @param drifted the features that are distributed unlike the fitted rows, the worst first. It is known only for a whole source
  */
-public record RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {
+public record RowCounts(
+        long rows,
+        long unlabelled,
+        long unknownLabels,
+        SortedMap<String, Long> unknownValues,
+        Optional<List<String>> drifted) {
     public static final RowCounts NONE = new RowCounts(0, 0, 0, new TreeMap<>());
 
     /** What a column takes as JSON, beside its name. */
     private static final int COLUMN_CHARS = 16;
 
+    private static final int QUOTING_CHARS = 3;
+
     public RowCounts {
         unknownValues = Collections.unmodifiableSortedMap(new TreeMap<>(unknownValues));
+    }
+
+    public RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {
+        this(rows, unlabelled, unknownLabels, unknownValues, Optional.empty());
+    }
+
+    public RowCounts withDrifted(List<String> columns) {
+        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, Optional.of(columns));
     }
 
     public RowCounts plus(RowCounts other) {
@@ -48,17 +66,24 @@ public record RowCounts(long rows, long unlabelled, long unknownLabels, SortedMa
         return shares;
     }
 
-    /** These counts with only the columns that are most often unknown, as many as fit a text of about this length. */
+    /** These counts with only the columns that drifted most or are most often unknown, as many as fit a text of about this length. */
     public RowCounts shortenedTo(int chars) {
         SortedMap<String, Long> kept = new TreeMap<>();
+        List<String> named = new ArrayList<>();
         int left = chars;
+        for (String column : drifted.orElse(List.of())) {
+            if (left - column.length() - QUOTING_CHARS >= chars / 4) {
+                named.add(column);
+                left -= column.length() + QUOTING_CHARS;
+            }
+        }
         for (Map.Entry<String, Long> column : worstFirst()) {
             left -= column.getKey().length() + COLUMN_CHARS;
             if (left >= 0) {
                 kept.put(column.getKey(), column.getValue());
             }
         }
-        return new RowCounts(rows, unlabelled, unknownLabels, kept);
+        return new RowCounts(rows, unlabelled, unknownLabels, kept, drifted.map(_ -> named));
     }
 
     private List<Map.Entry<String, Long>> worstFirst() {

@@ -27,6 +27,7 @@ final class BinFitter {
 
     private static final int BUCKETS_FOR_A_KNOT = 8;
     private static final int BUCKETS_MIN = 512;
+    private static final int BUCKETS_WITHOUT_KNOTS = 128;
 
     private BinFitter() {}
 
@@ -36,8 +37,10 @@ final class BinFitter {
         return each < KNOTS_MIN ? 0 : (int) each;
     }
 
+    /** A number without bins has a small one, for its {@link DistributionFitter distribution}. */
     static NumberHistogram histogramFor(int knotsMax) {
-        return new NumberHistogram(knotsMax == 0 ? 0 : Math.max(BUCKETS_MIN, BUCKETS_FOR_A_KNOT * knotsMax));
+        return new NumberHistogram(
+                knotsMax == 0 ? BUCKETS_WITHOUT_KNOTS : Math.max(BUCKETS_MIN, BUCKETS_FOR_A_KNOT * knotsMax));
     }
 
     /** Few numbers get few and low bins, with which a network would otherwise learn their noise. */

@@ -53,6 +53,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                         0,
                         nullShare(position),
                         Optional.empty(),
+                        Optional.empty(),
                         Optional.empty()));
             } else {
                 reports.add(feature(position, nextFeature.next()));
@@ -104,7 +105,8 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                 feature.width(),
                 nullShare(position),
                 otherShare,
-                warning);
+                warning,
+                DistributionFitter.of(feature, profile.summary(position), profile.rows()));
     }
 
     /** The number that lies furthest beyond the bounds, if any does. */
@@ -194,7 +196,14 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                 describe("quantity", quantity.scaling().orElse(Feature.Scaling.NONE));
         };
         return new ColumnReport(
-                column(position), "label", encoding, 0, skipped, Optional.empty(), labelWarning(position, target));
+                column(position),
+                "label",
+                encoding,
+                0,
+                skipped,
+                Optional.empty(),
+                labelWarning(position, target),
+                Optional.empty());
     }
 
     private Optional<String> labelWarning(int position, PredictionTarget target) {

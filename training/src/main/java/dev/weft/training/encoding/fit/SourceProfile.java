@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.base.Heap;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
@@ -33,6 +34,7 @@ public final class SourceProfile {
     /**
      * @param numbers one for a number, one for each element of a vector, or none before the first value
      * @param bags is present for a bag, and for an array that is embedded
+     * @param byHash the counts of a {@link Distribution} of categories, keys or terms
      */
     record Summary(
             List<NumberSummary> numbers,
@@ -41,7 +43,8 @@ public final class SourceProfile {
             DistinctCount keys,
             ColumnCoverage coverage,
             Numerals numerals,
-            Optional<BagSummary> bags) {}
+            Optional<BagSummary> bags,
+            long[] byHash) {}
 
     @JsonProperty
     private final ColumnRoles roles;
@@ -84,12 +87,13 @@ public final class SourceProfile {
                     || (KeyType.isBag(source) && roles.embedded().contains(column));
             summaries.add(new Summary(
                     new ArrayList<>(),
-                    BinFitter.histogramFor(roles.isQuantity(column) ? knotsMax : 0),
+                    roles.isQuantity(column) ? BinFitter.histogramFor(knotsMax) : new NumberHistogram(0),
                     values,
                     new DistinctCount(),
                     new ColumnCoverage(),
                     new Numerals(),
-                    isBag ? Optional.of(new BagSummary()) : Optional.empty()));
+                    isBag ? Optional.of(new BagSummary()) : Optional.empty(),
+                    new long[roles.isQuantity(column) ? 0 : Distribution.HASH_BUCKETS]));
         }
         return new SourceProfile(
                 roles,
@@ -116,6 +120,10 @@ public final class SourceProfile {
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
                 addKeys(column, page, labelled);
+            }
+            if (summaries.get(column).bags().isPresent()) {
+                Distribution.countBags(
+                        page.column(column), labelled, summaries.get(column).byHash());
             }
             if (!roles.embedded().contains(column)) {
                 addFeature(column, page, labelled);
@@ -150,6 +158,8 @@ public final class SourceProfile {
             summaries.get(column).keys().add(theirs.keys());
             summaries.get(column).coverage().add(theirs.coverage());
             summaries.get(column).numerals().add(theirs.numerals());
+            long[] byHash = summaries.get(column).byHash();
+            Arrays.setAll(byHash, bucket -> byHash[bucket] + theirs.byHash()[bucket]);
             if (theirs.bags().isPresent()) {
                 Summary both = summaries.get(column);
                 both.bags().orElseThrow().add(theirs.bags().get(), both.values());
@@ -209,6 +219,8 @@ public final class SourceProfile {
         long[] hashes = new long[page.size()];
         if (!bag) {
             cells.hashes(hashes);
+            Distribution.countKeys(
+                    cells, hashes, labelled, summaries.get(column).byHash());
         }
         for (int row : labelled) {
             if (cells.isNull(row)) {

@@ -6,6 +6,8 @@ import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.drift.DriftMeter;
+import dev.weft.training.encoding.drift.DriftSums;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.Shelves.Shelf;
@@ -32,6 +34,7 @@ final class DrawCollector implements ScanCollector {
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong rowsBefore = new AtomicLong();
     private final AtomicReference<RowCounts> counts = new AtomicReference<>(RowCounts.NONE);
+    private final AtomicReference<DriftSums> drift = new AtomicReference<>(DriftSums.NONE);
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
@@ -43,20 +46,25 @@ final class DrawCollector implements ScanCollector {
 
     @Override
     public ScanLane open(List<SourceColumn> columns) {
-        return new Lane(new ExampleReader(draw.encoding(), columns), new RowCounter(draw.encoding(), columns));
+        return new Lane(
+                new ExampleReader(draw.encoding(), columns),
+                new RowCounter(draw.encoding(), columns),
+                new DriftMeter(draw.encoding(), columns, /* readsVectors= */ false));
     }
 
     /** Does all the work on a row without a lock. */
     private final class Lane implements ScanLane {
         private final ExampleReader reader;
         private final RowCounter counter;
+        private final DriftMeter meter;
         private final ByteSink payload = new ByteSink();
         private final RecordCombiner laneRows;
         private final RecordCombiner laneHashes;
 
-        Lane(ExampleReader reader, RowCounter counter) {
+        Lane(ExampleReader reader, RowCounter counter, DriftMeter meter) {
             this.reader = reader;
             this.counter = counter;
+            this.meter = meter;
             // The hashes are combined as a later scan would combine the rows, and so foretell how many records it would
             // make.
             int capacity = RecordCombiner.capacityFor(draw.encoding());
@@ -79,6 +87,9 @@ final class DrawCollector implements ScanCollector {
                 if (reader.isUsable(page, row)) {
                     usable[count++] = row;
                 }
+            }
+            if (draw.counting()) {
+                meter.add(page, Arrays.copyOf(usable, count));
             }
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
@@ -106,6 +117,7 @@ final class DrawCollector implements ScanCollector {
             laneRows.flush();
             laneHashes.flush();
             counts.accumulateAndGet(counter.counts(), RowCounts::plus);
+            drift.accumulateAndGet(meter.finish(), DriftSums::plus);
         }
     }
 
@@ -117,6 +129,7 @@ final class DrawCollector implements ScanCollector {
                 Arrays.stream(drawn.rowsBySlot()).sum(),
                 drawn.bytesBySlot(),
                 hashes.bytesBySlot(),
-                counts.get()));
+                counts.get(),
+                drift.get()));
     }
 }

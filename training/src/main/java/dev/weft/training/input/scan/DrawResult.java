@@ -1,6 +1,7 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.drift.DriftSums;
 
 /**
  * What one node found in a {@link SourceScan.Draw}. Every row is counted in its home segment.
@@ -10,6 +11,13 @@ import dev.weft.training.encoding.RowCounts;
  * @param rowsInside those in the window, which take {@code segmentBytes} in each of its segments
  * @param hashBytes the size of each bucket of hashes
  * @param counts of all rows, if the draw is counting
+ * @param drift of the same rows
  */
 public record DrawResult(
-        long rows, long rowsBefore, long rowsInside, long[] segmentBytes, long[] hashBytes, RowCounts counts) {}
+        long rows,
+        long rowsBefore,
+        long rowsInside,
+        long[] segmentBytes,
+        long[] hashBytes,
+        RowCounts counts,
+        DriftSums drift) {}

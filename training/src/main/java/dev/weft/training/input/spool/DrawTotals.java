@@ -1,6 +1,8 @@
 package dev.weft.training.input.spool;
 
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.drift.DriftMeter;
+import dev.weft.training.encoding.drift.DriftSums;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
@@ -24,6 +26,7 @@ final class DrawTotals {
     private long rowsInside;
     private Tally repeats = Tally.NONE;
     private RowCounts counts = RowCounts.NONE;
+    private DriftSums drift = DriftSums.NONE;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
@@ -39,6 +42,7 @@ final class DrawTotals {
     void add(String node, DrawResult result) {
         rows += result.rows();
         counts = counts.plus(result.counts());
+        drift = drift.plus(result.drift());
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
         addUp(segmentBytes, result.segmentBytes());
@@ -60,7 +64,7 @@ final class DrawTotals {
     }
 
     RowCounts counts() {
-        return counts;
+        return counts.withDrifted(DriftMeter.driftedColumns(draw.encoding(), drift));
     }
 
     Tally repeats() {

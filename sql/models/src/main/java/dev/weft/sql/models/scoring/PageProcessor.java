@@ -50,6 +50,11 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
 
     abstract Optional<Page> finish();
 
+    /** How many rows {@link #add} scores for each that it is given. */
+    int scoringsForARow() {
+        return 1;
+    }
+
     /** How many rows {@link #finish} scores. */
     long rowsToFinish() {
         return 0;
@@ -91,8 +96,9 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
 
     private TableFunctionProcessorState advance(Page page) {
         if (work == null) {
-            work = start(derivation.apply(page.getRegion(
-                    rowsDoneOfPage, Math.min(scorer.sliceRows(), page.getPositionCount() - rowsDoneOfPage))));
+            int sliceRows = Math.max(1, scorer.sliceRows() / scoringsForARow());
+            work = start(derivation.apply(
+                    page.getRegion(rowsDoneOfPage, Math.min(sliceRows, page.getPositionCount() - rowsDoneOfPage))));
         }
         if (!work.isDone()) {
             return work.blocked();
@@ -113,7 +119,7 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
     /** Starts to score a slice. Paced threads charge the quota as they go, so their time must not be charged again. */
     private BackgroundWork<Outcome> start(Page slice) {
         int rows = slice.getPositionCount();
-        boolean brief = scorer.isBrief(rowsDone + rows);
+        boolean brief = scorer.isBrief((rowsDone + rows) * scoringsForARow());
         return new BackgroundWork<>(
                 brief ? scorers.threads() : scorers.pacedThreads(),
                 brief ? CpuAccount.current() : _ -> {},

@@ -7,7 +7,7 @@ import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
 
-/** Adds {@code predict}, {@code evaluate}, {@code thresholds}, {@code feature_importance} and {@code embeddings}. */
+/** Adds {@code predict}, {@code evaluate}, {@code thresholds}, {@code feature_importance}, {@code explain_prediction}, {@code drift} and {@code embeddings}. */
 public final class ScoreExtension implements Extension {
     private final List<TableFunction<?>> functions;
     private final EngineServices engine = new EngineServices();
@@ -18,7 +18,9 @@ public final class ScoreExtension implements Extension {
                 new PredictFunction(scorers, engine),
                 new EvaluateFunction(scorers, engine, /* byThreshold= */ false),
                 new EvaluateFunction(scorers, engine, /* byThreshold= */ true),
-                new ImportanceFunction(scorers, engine));
+                new ImportanceFunction(scorers, engine),
+                new ExplainFunction(scorers, engine),
+                new DriftFunction(scorers, engine));
     }
 
     @Override

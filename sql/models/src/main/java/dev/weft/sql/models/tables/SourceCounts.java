@@ -7,8 +7,10 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.records.Job;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.TypeOperators;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +26,8 @@ public final class SourceCounts {
             new ColumnMetadata("source_rows", BIGINT),
             new ColumnMetadata("skipped_rows", BIGINT),
             new ColumnMetadata("unknown_labels", BIGINT),
-            UNKNOWN_SHARES);
+            UNKNOWN_SHARES,
+            new ColumnMetadata("drifted_columns", new ArrayType(VARCHAR)));
 
     private SourceCounts() {}
 
@@ -42,6 +45,11 @@ public final class SourceCounts {
     }
 
     private static List<Object> values(RowCounts counts) {
-        return List.of(counts.rows(), counts.skipped(), counts.unknownLabels(), counts.unknownShares());
+        return Arrays.asList(
+                counts.rows(),
+                counts.skipped(),
+                counts.unknownLabels(),
+                counts.unknownShares(),
+                counts.drifted().orElse(null));
     }
 }

@@ -1,0 +1,65 @@
+package dev.weft.training.encoding;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.weft.tensor.SplitMix;
+import java.util.List;
+
+/**
+ * How the fitted rows were spread over some buckets of a column's values. The first bucket is for the rows without a value.
+ *
+ * @param cuts where a number passes from one bucket into the next. Without any, a value's hash chooses its bucket
+ */
+public record Distribution(List<Double> cuts, List<Long> counts) {
+    /** There are so many that two common values seldom share one. */
+    public static final int HASH_BUCKETS = 257;
+
+    public Distribution {
+        checkArgument(
+                counts.size() == (cuts.isEmpty() ? HASH_BUCKETS : cuts.size() + 2)
+                        && counts.stream().allMatch(count -> count >= 0),
+                "A distribution needs a count for each bucket");
+    }
+
+    /** Counts keys or categories, given the {@linkplain Cells#hashes hashes} of all rows. */
+    public static void countKeys(Cells cells, long[] hashes, int[] rows, long[] counts) {
+        boolean mayHaveNull = cells.mayHaveNull();
+        for (int row : rows) {
+            counts[mayHaveNull && cells.isNull(row) ? 0 : bucketOf(hashes[row])]++;
+        }
+    }
+
+    /** Counts one term of each bag, as if drawn at random. A bag's terms go together, so all of them would seem more evidence than they are. */
+    public static void countBags(Cells cells, int[] rows, long[] counts) {
+        for (int row : rows) {
+            counts[cells.isNull(row) ? 0 : bucketOfATerm(cells, row)]++;
+        }
+    }
+
+    private static int bucketOfATerm(Cells cells, int row) {
+        long[] seed = {0};
+        long[] leastRank = {Long.MAX_VALUE};
+        int[] bucket = {0};
+        cells.termIds(row, (id, _) -> seed[0] += SplitMix.mix(id));
+        cells.termIds(row, (id, _) -> {
+            long rank = RowHashes.combine(seed[0], id);
+            if (rank <= leastRank[0]) {
+                leastRank[0] = rank;
+                bucket[0] = bucketOf(id);
+            }
+        });
+        return bucket[0];
+    }
+
+    private static int bucketOf(long id) {
+        return 1 + (int) (SplitMix.mix(id) >>> (Long.SIZE - Byte.SIZE));
+    }
+
+    public static void countNumbers(double[] numbers, int[] rows, double[] cuts, long[] counts) {
+        int[] cutBelow = Bins.lastNotAbove(numbers, cuts, cuts.length);
+        for (int row : rows) {
+            double number = numbers[row];
+            counts[!Double.isFinite(number) ? 0 : number < cuts[0] ? 1 : 2 + cutBelow[row]]++;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.weft.training.encoding.drift;
+
+import com.google.common.collect.Streams;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.ColumnReport;
+import dev.weft.training.encoding.Distribution;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Compares rows with those that an encoding was fitted to. It is not thread-safe. */
+public final class DriftMeter {
+    /** @param drift is empty if there were no rows, or if the encoding records nothing to compare with */
+    public record Finding(String column, Optional<Drift> drift) {}
+
+    private record Reading(Feature feature, Gauge gauge) {}
+
+    private final List<Reading> readings;
+    private final int[] positions;
+
+    /** Those of a gauge that is not read are empty. */
+    private final List<long[]> sums;
+
+    private long rows;
+
+    /** @param readsVectors false for a scan that fetches only some rows' vectors */
+    public DriftMeter(Encoding encoding, List<SourceColumn> columns, boolean readsVectors) {
+        readings = readingsOf(encoding);
+        positions = readings.stream()
+                .map(reading -> reading.feature().column())
+                .mapToInt(SourceColumn.positionsIn(columns))
+                .toArray();
+        sums = readings.stream()
+                .map(reading -> new long
+                        [reading.feature() instanceof Feature.Vector && !readsVectors
+                                ? 0
+                                : reading.gauge().sums()])
+                .toList();
+    }
+
+    public void add(RowPage page) {
+        add(page, IntStream.range(0, page.size()).toArray());
+    }
+
+    public void add(RowPage page, int[] some) {
+        rows += some.length;
+        for (int index = 0; index < positions.length; index++) {
+            if (sums.get(index).length > 0) {
+                readings.get(index).gauge().add(page.column(positions[index]), page.size(), some, sums.get(index));
+            }
+        }
+    }
+
+    /** No rows may be added after this. */
+    public DriftSums finish() {
+        return rows == 0 ? DriftSums.NONE : new DriftSums(rows, sums);
+    }
+
+    /** A finding for each feature, the largest drift first. */
+    public static List<Finding> findings(Encoding encoding, DriftSums sums) {
+        Map<String, Drift> drifts = new HashMap<>();
+        Streams.forEachPair(readingsOf(encoding).stream(), sums.byGauge().stream(), (reading, gathered) -> {
+            if (gathered.length > 0) {
+                drifts.merge(reading.feature().column(), reading.gauge().driftOf(gathered), Drift::orWorse);
+            }
+        });
+        return encoding.features().stream()
+                .map(feature -> new Finding(feature.column(), Optional.ofNullable(drifts.get(feature.column()))))
+                .sorted(Comparator.comparingDouble(
+                        finding -> -finding.drift().map(Drift::size).orElse(-1.0)))
+                .toList();
+    }
+
+    public static List<String> driftedColumns(Encoding encoding, DriftSums sums) {
+        return findings(encoding, sums).stream()
+                .filter(finding -> finding.drift().filter(Drift::alarming).isPresent())
+                .map(Finding::column)
+                .toList();
+    }
+
+    private static List<Reading> readingsOf(Encoding encoding) {
+        Map<String, ColumnReport> reports = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        encoding.reports().forEach(report -> reports.put(report.column().name(), report));
+        return encoding.features().stream()
+                .flatMap(feature ->
+                        gaugesOf(feature, Optional.ofNullable(reports.get(feature.column())), encoding.rows()).stream()
+                                .map(gauge -> new Reading(feature, gauge)))
+                .toList();
+    }
+
+    /** A feature without a stored distribution is compared by whatever else the encoding records of it. */
+    private static List<Gauge> gaugesOf(Feature feature, Optional<ColumnReport> report, long rows) {
+        Optional<Distribution> distribution = report.flatMap(ColumnReport::distribution);
+        if (distribution.isPresent()) {
+            boolean bags = feature instanceof Feature.Bag || (feature instanceof Feature.Embedded keys && keys.bag());
+            return List.of(new Gauge.Buckets(distribution.get(), bags));
+        }
+        List<Gauge> gauges = new ArrayList<>();
+        report.ifPresent(found -> gauges.add(new Gauge.Share(Cells::isNull, found.nullShare(), rows)));
+        switch (feature) {
+            case Feature.Numeric number -> gauges.add(new Gauge.Means(List.of(number.scaling()), false, rows));
+            case Feature.Vector vector -> gauges.add(new Gauge.Means(vector.elements(), true, rows));
+            case Feature.Category category -> {
+                Set<String> known = Set.copyOf(category.values());
+                Gauge.RowTest isOther = (cells, row) -> !cells.isNull(row) && !known.contains(cells.text(row));
+                report.flatMap(ColumnReport::otherShare)
+                        .ifPresent(share -> gauges.add(new Gauge.Share(isOther, share, rows)));
+            }
+            case Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}
+        }
+        return gauges;
+    }
+}
