@@ -57,7 +57,7 @@ final class ScalarPredictTest {
                 "SELECT id, $.prediction, $.probabilities[2] FROM # ORDER BY id",
                 "SELECT id FROM # WHERE $.prediction AND id % 3 = 0 ORDER BY $.probabilities[2], id LIMIT 40",
                 "SELECT $.prediction, count(*), max($.probabilities[1]) FROM # GROUP BY $.prediction ORDER BY 1",
-                "SELECT $.probabilities[2] FROM # GROUP BY x, y, carrier HAVING $.prediction ORDER BY 1",
+                "SELECT $.probabilities[2] FROM # GROUP BY x, y, carrier, $ HAVING $.prediction ORDER BY 1",
                 "SELECT id, rank() OVER (ORDER BY $.probabilities[2]) FROM # ORDER BY id",
                 "SELECT sum(CASE WHEN id > 9 AND $.prediction THEN id END) FROM #",
                 "SELECT count(*) FROM # JOIN (VALUES true) v(wanted) ON $.prediction = wanted",
@@ -127,7 +127,7 @@ final class ScalarPredictTest {
             SELECT predict('calls', ROW(x, y, carrier)) OVER () FROM p           | no window function
             SELECT transform(ARRAY[x], x -> predict('calls', ROW(x, y, carrier))) FROM p | in a lambda
             CREATE MODEL stacked WITH (label = 'late') AS SELECT predict('calls', ROW(x, y, carrier)).prediction AS a, late FROM p | predict()
-            CREATE MODEL stacked TRANSFORM (predict('calls', ROW(x, y, carrier)).prediction AS a, late) WITH (label = 'late') AS TABLE p | predict()
+            CREATE MODEL stacked TRANSFORM (predict('calls', ROW(x, y, carrier)).prediction AS a, late) WITH (label = 'late') AS TABLE p | 'predict'
             """)
     void aMistakenCallIsRefused(String statement, String complaint) {
         assertThatThrownBy(() -> sql.run(statement)).hasMessageContaining(complaint);

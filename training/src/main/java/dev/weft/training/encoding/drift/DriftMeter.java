@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** Compares rows with those that an encoding was fitted to. It is not thread-safe. */
 public final class DriftMeter {
+    /** With fewer fitted rows, like rows may well bring categories that were never seen. */
+    private static final long ROWS_FOR_A_CATEGORY_MIN = 100;
+
     /** @param drift is empty if there were no rows, or if the encoding records nothing to compare with */
     public record Finding(String column, Optional<Drift> drift) {}
 
@@ -113,7 +116,8 @@ public final class DriftMeter {
             case Feature.Category category -> {
                 Set<String> known = Set.copyOf(category.values());
                 Gauge.RowTest isOther = (cells, row) -> !cells.isNull(row) && !known.contains(cells.text(row));
-                report.flatMap(ColumnReport::otherShare)
+                report.filter(_ -> rows >= ROWS_FOR_A_CATEGORY_MIN * known.size())
+                        .flatMap(ColumnReport::otherShare)
                         .ifPresent(share -> gauges.add(new Gauge.Share(isOther, share, rows)));
             }
             case Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}

@@ -1,0 +1,157 @@
+package dev.weft.training.encoding.drift;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.encoding.fit.EncodingFitter;
+import dev.weft.training.encoding.fit.SourceProfile;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class DriftMeterTest {
+    private static final List<SourceColumn> COLUMNS = List.of(
+            new SourceColumn("number", "double", SourceColumn.Kind.NUMBER),
+            new SourceColumn("text", "varchar", SourceColumn.Kind.CATEGORY));
+
+    private final Random random = new Random(1);
+
+    enum Shape {
+        NORMAL,
+        HEAVY_TAIL,
+        FAR_FROM_ZERO,
+        FEW_VALUES,
+        MANY_VALUES,
+        CONSTANT,
+        OFTEN_NULL;
+
+        double draw(Random random) {
+            return switch (this) {
+                case NORMAL -> random.nextGaussian();
+                case HEAVY_TAIL -> Math.exp(2 * random.nextGaussian());
+                case FAR_FROM_ZERO -> 1e9 + random.nextGaussian();
+                case FEW_VALUES -> random.nextInt(3);
+                case MANY_VALUES -> random.nextInt(500) / 250.0;
+                case CONSTANT -> 5;
+                case OFTEN_NULL -> random.nextBoolean() ? Double.NaN : random.nextGaussian();
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void rowsOfTheSameDistributionGiveNoAlarmHoweverFewOrMany(Shape shape) {
+        for (int fitted : new int[] {10, 100, 700, 10_000}) {
+            Encoding encoding = fit(rows(shape, 0, fitted));
+            for (Encoding stored : List.of(encoding, withoutDistributions(encoding))) {
+                for (int seen = 1; seen < 20_000; seen += 1 + seen / 2) {
+                    assertThat(drifted(stored, rows(shape, 0, seen)))
+                            .as("%d against %d", seen, fitted)
+                            .isEmpty();
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aShiftIsFound(Shape shape) {
+        assertThat(drifted(fit(rows(shape, 0, 5000)), rows(shape, 1, 500))).contains("number");
+    }
+
+    @Test
+    void anEncodingWithoutDistributionsFindsMovedMeansAndNewCategories() {
+        Shape shape = Shape.FEW_VALUES;
+        assertThat(drifted(withoutDistributions(fit(rows(shape, 0, 20_000))), rows(shape, 1, 500)))
+                .containsExactlyInAnyOrder("number", "text");
+    }
+
+    private RowPage rows(Shape shape, double shift, int count) {
+        var values = new Values(DoubleStream.generate(() -> shape.draw(random) + shift)
+                .limit(count)
+                .boxed()
+                .toList());
+        return new RowPage(count, List.of(values, values));
+    }
+
+    private static Encoding fit(RowPage rows) {
+        var options = new EncodingOptions(
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                true,
+                true,
+                false,
+                Map.of(),
+                InputOptions.NONE,
+                true,
+                Optional.empty(),
+                0.01);
+        SourceProfile profile = SourceProfile.empty(ColumnRoles.assign(COLUMNS, options));
+        profile.add(rows);
+        return new EncodingFitter(profile, options, (_, _) -> Map.of()).encoding(rows.size());
+    }
+
+    private static Encoding withoutDistributions(Encoding encoding) {
+        String stored = Json.write(encoding).replaceAll(",\"distribution\":\\{[^}]*}", "");
+        assertThat(stored).doesNotContain("distribution");
+        return Json.read(stored, Encoding.class);
+    }
+
+    private static List<String> drifted(Encoding encoding, RowPage rows) {
+        var meter = new DriftMeter(encoding, COLUMNS, /* readsVectors= */ true);
+        meter.add(rows);
+        return DriftMeter.driftedColumns(encoding, meter.finish());
+    }
+
+    /** Numbers, which can also be read as text. NaN is NULL. */
+    private record Values(List<Double> values) implements Cells {
+        @Override
+        public boolean isNull(int row) {
+            return values.get(row).isNaN();
+        }
+
+        @Override
+        public double number(int row) {
+            return values.get(row);
+        }
+
+        @Override
+        public String text(int row) {
+            return values.get(row).toString();
+        }
+
+        @Override
+        public long hash(int row) {
+            return Double.doubleToLongBits(values.get(row));
+        }
+
+        @Override
+        public int length(int row) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void vector(int row, double[] into) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void terms(int row, ObjDoubleConsumer<String> consumer) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
