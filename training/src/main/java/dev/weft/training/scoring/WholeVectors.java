@@ -63,7 +63,7 @@ final class WholeVectors {
 
     private int placeOf(long key) {
         int place = (int) key & (keys.length - 1);
-        while (keys[place] != key && rows[place] != StoredVectors.NOT_STORED) {
+        while (keys[place] != key && rows[place].length > 0) {
             place = (place + 1) & (keys.length - 1);
         }
         return place;

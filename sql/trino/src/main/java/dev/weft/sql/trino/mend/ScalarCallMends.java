@@ -4,7 +4,6 @@ import static io.trino.spi.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
@@ -139,7 +138,7 @@ public final class ScalarCallMends {
                 transaction,
                 arguments,
                 new InjectedConnectorAccessControl(accessControl, session.toSecurityContext(), name.catalogName()));
-        var input = Iterables.getOnlyElement(analysis.getRequiredColumns().entrySet());
+        var input = analysis.getRequiredColumns().entrySet().iterator().next();
         RowType result = RowType.from(analysis.getReturnedType().orElseThrow().getFields().stream()
                 .map(column ->
                         new RowType.Field(column.getName(), column.getType().orElseThrow()))

@@ -33,6 +33,9 @@ public record DealRows(StatsCalculator statistics, TaskCountEstimator nodes) imp
     /** A node must first fetch the weights, which few rows do not repay. */
     private static final double ROWS_FOR_A_NODE_MIN = 512;
 
+    /** More rows than this fill several files for each node, and may lie on more nodes than an exchange reaches. */
+    private static final double ROWS_FOR_A_NODE_MAX = 1e7;
+
     private static final int BYTES_OF_ANY_ROW = 32;
 
     /** Runs before Trino adds its own exchanges, which then take this one into account. */
@@ -97,7 +100,9 @@ public record DealRows(StatsCalculator statistics, TaskCountEstimator nodes) imp
         }
         double rows = rowsOf(input, estimates);
         double worthwhile = Math.min(rows / ROWS_FOR_A_NODE_MIN, rows * handle.workForARow() / WORK_FOR_A_NODE_MIN);
-        return (int) Math.min(worthwhile, nodes.estimateSourceDistributedTaskCount(context.session()));
+        int most = nodes.estimateHashedTaskCount(context.session());
+        boolean spreadAlready = Double.isFinite(rows) && rows > most * ROWS_FOR_A_NODE_MAX && !isDealtTo(node);
+        return spreadAlready ? 0 : (int) Math.min(worthwhile, most);
     }
 
     /** A step whose result cannot be estimated is taken to keep its rows. */
