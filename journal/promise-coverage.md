@@ -41,7 +41,7 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P101 | `TroubledNodesTest`, `OperatorTest`, `UnattendedTest.aGatewayWithoutAMajorityIsAliveButNotReady` | Only a few of the metrics are compared with the truth |
 | P102 | `LoadTest`, `UploadsFuzzTest` | No node fails during these loads; `weft faults --chores` does that, with small CSV files |
 | P103 | `UnloadTest`, `RoundTripTest` | |
-| P104 | `BackupTest`, `BackupFolderTest`, `SilentGatewayTest.aBackupFails`, and `weft faults --backups` | The moments of two tables are compared only without faults |
+| P104 | `BackupTest`, `ArchiveWriterTest`, `SilentGatewayTest.aBackupFails`, and `weft faults --backups` | The moments of two tables are compared only without faults |
 | P105 | `BackupTest`, `RestoreRulesTest`, `RightsTest.aRestoreLeavesEveryoneTheRightsThatTheyHad` | In the suite, a restore breaks off only in `RestoreRulesTest`, which has no cluster; `weft faults --break-restores` kills nodes |
 | P106 | `AttachedCatalogsTest`, `OtherPeoplesFilesTest`; for `read_only` and `DROP CATALOG`, `GuardedClusterTest.anAttachedCatalogIsOpenedByGrants` | No Hive metastore, and no Glue |
 | P107 | `SilentGatewayTest` | That the gateway frees what was held was [seen by hand](silent-gateways.md#what-was-seen) |

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
 - **Reproduction:** E27, which holds now
-- **Test:** `BackupFolderTest.whatAFailedBackupFetchedMakesRoomForTheNext`
+- **Test:** `ArchiveWriterTest.whatAFailedBackupWroteIsKeptIfNeededAndOtherwiseMakesRoom`
 
 **How it showed.** After one backup had run out of space, every later one failed, though the database had shrunk to a few kilobytes.
 

@@ -8,6 +8,7 @@ import dev.weft.server.admin.RecoverCommand;
 import dev.weft.server.admin.SecretCommand;
 import dev.weft.server.admin.StatusCommand;
 import dev.weft.server.backup.BackupCommand;
+import dev.weft.server.backup.BackupsCommand;
 import dev.weft.server.backup.RestoreCommand;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
             AwayCommand.class,
             DrainCommand.class,
             BackupCommand.class,
+            BackupsCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
             SecretCommand.class,

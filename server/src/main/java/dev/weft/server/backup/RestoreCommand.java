@@ -1,123 +1,70 @@
 package dev.weft.server.backup;
 
-import dev.weft.cluster.base.Json;
-import dev.weft.server.backup.BackupFolder.Index;
+import com.google.common.primitives.Booleans;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
-import dev.weft.sql.io.backup.FileRefRewriter;
-import dev.weft.store.CopyPlacement;
-import dev.weft.store.FileRef;
-import dev.weft.store.Manifest;
-import dev.weft.training.version.LossHistory;
-import dev.weft.training.version.VersionManifest;
+import dev.weft.sql.io.backup.BackupOrder;
+import dev.weft.sql.io.backup.RestoredPart;
+import io.trino.spi.connector.SchemaTableName;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.temporal.ChronoUnit;
-import java.util.Collections;
-import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
 
-@Command(name = "restore", description = "Puts a backup into a cluster, of any size, that has no tables or models.")
+@Command(
+        name = "restore",
+        description =
+                "Puts a backup into an empty cluster of any size; or one table, one model or the lost files into any.")
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
-    private GatewayOptions server;
+    private final GatewayOptions server = new GatewayOptions();
 
-    @Parameters(paramLabel = "FOLDER", description = "What weft backup wrote.")
-    private Path root;
+    @Mixin
+    private final TargetOptions target = new TargetOptions();
+
+    @Option(names = "--date", paramLabel = "TIME", description = BackupsCommand.DATE_HELP)
+    private String date = "";
+
+    @Option(names = "--table", paramLabel = "[SCHEMA.]NAME", description = "Only this table or view.")
+    private Optional<String> table = Optional.empty();
+
+    @Option(names = "--model", paramLabel = "NAME", description = "Only this model, without its schedule.")
+    private Optional<String> model = Optional.empty();
+
+    @Option(names = "--as", paramLabel = "NAME", description = "Another name for the table or model.")
+    private Optional<String> newName = Optional.empty();
+
+    @Option(names = "--lost-files", description = "Only the files that the cluster has lost, from any of the backups.")
+    private boolean lostFiles;
 
     @Override
     public Integer call() throws IOException, SQLException {
-        var folder = new BackupFolder(root);
-        Index index = folder.index().orElseThrow(() -> new CommandException(root + " holds no finished backup"));
-        server.once(
-                gateway -> restore(gateway, folder, index),
-                () -> "Restore again: that begins anew, or is refused if this one was finished");
-        System.out.printf(
-                "Restored the backup of %s (%s).%n",
-                index.listing().takenAt().truncatedTo(ChronoUnit.SECONDS), index.summary());
-        return 0;
+        return server.once(
+                new JobFollower(target.order(action())),
+                () -> "Restore again: that goes on from where this one was, or is refused if it was finished");
     }
 
-    private static Void restore(Gateway gateway, BackupFolder folder, Index index)
-            throws IOException, InterruptedException {
-        try (var transfer = new BackupTransfer(gateway, "restores")) {
-            new Restoration(folder, index, transfer, new FileRefRewriter()).run();
-            return null;
+    private BackupOrder.Action action() {
+        if (Booleans.countTrue(table.isPresent(), model.isPresent(), lostFiles) > 1 || (lostFiles && !date.isEmpty())) {
+            throw new CommandException(
+                    "give only one of --table, --model and --lost-files, and the last without --date");
         }
+        Optional<RestoredPart> part = table.map(name -> {
+                    SchemaTableName saved = qualified(name, server.schema());
+                    return RestoredPart.table(saved, qualified(newName.orElse(name), saved.getSchemaName()));
+                })
+                .or(() -> model.map(name -> RestoredPart.model(name, newName.orElse(name))));
+        if (part.isEmpty() && newName.isPresent()) {
+            throw new CommandException("--as needs --table or --model");
+        }
+        return lostFiles ? new BackupOrder.RestoreLost() : new BackupOrder.Restore(date, part);
     }
 
-    /**
-     * Sends a backup's files to the cluster. A manifest is sent after its children, whose new references it must hold.
-     */
-    private record Restoration(BackupFolder folder, Index index, BackupTransfer transfer, FileRefRewriter rewriter) {
-        void run() throws IOException, InterruptedException {
-            transfer.forEach(
-                    index.files().stream().filter(file -> !file.manifest()).toList(), this::sendFile);
-            for (FileRef root : index.listing().roots()) {
-                sendTree(root);
-            }
-            transfer.put(
-                    "listing?format=" + index.format(), json(index.listing().renamed(rewriter)), String.class);
-        }
-
-        private void sendFile(FileRef file) throws IOException {
-            check(file);
-            send("file", file, BodyPublishers.ofFile(folder.pathOf(file)));
-        }
-
-        private void sendTree(FileRef file) throws IOException {
-            if (!rewriter.has(file)) {
-                check(file);
-                Manifest manifest = withoutLostLosses(folder.manifest(file));
-                for (FileRef child : manifest.children()) {
-                    sendTree(child);
-                }
-                send("manifest", file, json(rewriter.of(manifest)));
-            }
-        }
-
-        /**
-         * A backup leaves out a lost file of a model's history, and the restored history has a gap there. It also leaves out
-         * the weights of a version whose manifest only fills a gap.
-         */
-        private Manifest withoutLostLosses(Manifest manifest) {
-            Set<FileRef> absent = manifest.children().stream()
-                    .filter(child -> !index.checksums().containsKey(child.toString()))
-                    .collect(Collectors.toSet());
-            if (absent.isEmpty()) {
-                return manifest;
-            }
-            VersionManifest version = VersionManifest.parse(manifest);
-            LossHistory history = version.history().without(absent);
-            return Collections.disjoint(version.stateFiles(), absent)
-                    ? version.withHistory(history).toManifest()
-                    : VersionManifest.of(List.of(), history).toManifest();
-        }
-
-        private void send(String step, FileRef file, BodyPublisher body) {
-            int copies = index.listing()
-                    .copies()
-                    .getOrDefault(file.group(), CopyPlacement.table().copies());
-            rewriter.add(file, transfer.put(step + "?copies=" + copies, body, FileRef.class));
-        }
-
-        private void check(FileRef file) throws IOException {
-            if (!folder.isIntact(file, index)) {
-                throw new CommandException(folder.pathOf(file) + " is missing or damaged; nothing was restored");
-            }
-        }
-
-        private static BodyPublisher json(Object value) {
-            return BodyPublishers.ofByteArray(Json.toBytes(value));
-        }
+    private static SchemaTableName qualified(String name, String schema) {
+        int dot = name.indexOf('.');
+        return new SchemaTableName(dot < 0 ? schema : name.substring(0, dot), name.substring(dot + 1));
     }
 }

@@ -1,2 +1,2 @@
-/** {@code weft backup} and {@code weft restore}, and the folder that lies between them. */
+/** {@code weft backup}, {@code weft backups} and {@code weft restore}, which give a gateway an order and follow its job. */
 package dev.weft.server.backup;

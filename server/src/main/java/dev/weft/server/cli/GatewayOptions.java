@@ -49,6 +49,10 @@ public final class GatewayOptions {
 
     private Optional<String> password;
 
+    public String schema() {
+        return schema;
+    }
+
     /** The first of the named gateways that answers. */
     public Gateway gateway() throws IOException, SQLException {
         return inTurn(gateway -> gateway);

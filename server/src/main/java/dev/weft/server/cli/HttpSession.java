@@ -33,10 +33,21 @@ public final class HttpSession implements AutoCloseable {
      * @param idleMax how long the gateway waits to hear from us
      */
     public HttpSession(Gateway gateway, String root, String query, Function<byte[], String> idIn, Duration idleMax) {
+        this(gateway, root, query, BodyPublishers.noBody(), idIn, idleMax);
+    }
+
+    /** @param body of the first request */
+    public HttpSession(
+            Gateway gateway,
+            String root,
+            String query,
+            BodyPublisher body,
+            Function<byte[], String> idIn,
+            Duration idleMax) {
         this.gateway = gateway;
         this.http = gateway.httpClient();
         this.root = root;
-        this.id = idIn.apply(await(request("POST", root + query, BodyPublishers.noBody())));
+        this.id = idIn.apply(await(request("POST", root + query, body)));
         this.keepAlive = BackgroundLoop.start("keep-alive", () -> idleMax.dividedBy(6), () -> get(""));
     }
 

@@ -14,6 +14,7 @@ import dev.weft.sql.io.backup.BackupExtension;
 import dev.weft.sql.io.generate.Generators;
 import dev.weft.sql.io.geo.GeoFunctions;
 import dev.weft.sql.io.load.LoadExtension;
+import dev.weft.sql.io.lost.LostFilesExtension;
 import dev.weft.sql.models.files.ModelFiles;
 import dev.weft.sql.models.input.FeedExtension;
 import dev.weft.sql.models.matrix.MatrixExtension;
@@ -29,6 +30,7 @@ import dev.weft.sql.tables.history.HistoryKeeper;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
+import dev.weft.sql.trino.attach.LakeClassLoader;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreFolder;
@@ -109,7 +111,8 @@ final class Node implements AutoCloseable {
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
-        extensions.add(own(new BackupExtension(cluster, store, access, Upgrade.MIGRATION)));
+        extensions.add(own(new BackupExtension(cluster, store, access, Upgrade.MIGRATION, LakeClassLoader::new)));
+        extensions.add(new LostFilesExtension(cluster.catalog(), store, access));
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
         SqlEngine engine = own(SqlEngine.start(

@@ -192,7 +192,7 @@ public final class Versions {
         return recipePrefix(model) + digits(recipe.after() + 1);
     }
 
-    static String recipePrefix(Model model) {
+    public static String recipePrefix(Model model) {
         return RECIPES + model.id() + "/";
     }
 

@@ -14,10 +14,10 @@ final class AddressForPathTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup s3://bucket/weft",
+                "backup gs://bucket/weft",
                 "backup me@nas:/weft",
                 "backup 10.0.0.1:/weft",
-                "restore s3://bucket/weft",
+                "restore gs://bucket/weft",
                 "unload t gs://bucket/t.csv",
                 "export m file:/tmp/m.safetensors",
                 "secret https://vault/secret"

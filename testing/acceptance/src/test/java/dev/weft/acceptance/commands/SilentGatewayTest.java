@@ -56,7 +56,7 @@ final class SilentGatewayTest {
         rebooted = weft(MID_EXPORT, new Reboot(), "", "export", "exported_silently", file("rebooted.safetensors"));
         slow = weft(MID_EXPORT, longerThanPatience, "", "export", "exported_silently", file("slow.safetensors"));
         movedOn = weft(MID_EXPORT, new Silence(), spare, "export", "exported_silently", file("moved.safetensors"));
-        backup = weft("/piece?", new Silence(), "", "backup", file("backup"));
+        backup = weft("GET /weft/backups", new Silence(), "", "backup", file("backup"));
         load = weft("PUT /weft/uploads", new Silence(), spare, "load", "silent.loaded", file("rows.csv"));
         script = weft(
                 "GET /v1/statement/executing",
@@ -97,7 +97,7 @@ final class SilentGatewayTest {
     @Test
     void aBackupFails() throws Exception {
         assertFails(backup, "weft: " + SILENT);
-        assertThat(folder.resolve("backup/backup.json.gz")).doesNotExist();
+        assertThat(folder.resolve("backup/dates")).doesNotExist();
     }
 
     @Test

@@ -60,7 +60,7 @@ final class ArchitectureTest {
         "sql.tables, cluster store training sql.spi",
         "sql.models, tensor language planner cluster executor store training sql.spi sql.tables",
         "sql.io,     tensor cluster store training sql.spi sql.tables",
-        "sql.lake,   cluster sql.spi sql.tables sql.io",
+        "sql.lake,   cluster store sql.spi sql.tables sql.io",
         "sql.preempt, ''",
         "sql.trino,  language cluster store training sql.spi sql.tables sql.preempt",
     })

@@ -10,15 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** S3Proxy, a real S3 server that checks signatures, as a process of its own. It keeps each bucket as a folder. */
-final class S3Server implements AutoCloseable {
-    static final String ACCESS_KEY = "AKIACANARYACCESS";
-    static final String SECRET_KEY = "canary/secret+key";
+public final class S3Server implements AutoCloseable {
+    public static final String ACCESS_KEY = "AKIACANARYACCESS";
+    public static final String SECRET_KEY = "canary/secret+key";
 
     private final PortRange ports = PortRange.claim(1);
     private final Path dir;
     private Process process;
 
-    S3Server(Path dir) throws IOException {
+    public S3Server(Path dir) throws IOException {
         this.dir = dir;
         Files.createDirectories(bucket());
         Files.writeString(
@@ -36,11 +36,11 @@ final class S3Server implements AutoCloseable {
     }
 
     /** The files of the bucket {@code lake}. */
-    Path bucket() {
+    public Path bucket() {
         return dir.resolve("buckets/lake");
     }
 
-    String endpoint() {
+    public String endpoint() {
         return "http://127.0.0.1:" + ports.first();
     }
 

@@ -222,7 +222,8 @@ final class LostDisksTest {
                         .contains("leaves out the losses of iterations 6 to 210");
                 assertThat(pair.weft("backup", earlier.toString()).orThrow().err())
                         .doesNotContain("leaves out");
-                assertThat(earlier.resolve("files")).isDirectoryContaining(file -> isSegmentOf(200, file));
+                assertThat(earlier.resolve("files"))
+                        .isDirectoryContaining(file -> file.toFile().length() == 200 * 20);
 
                 putBack(mislaid);
                 assertThat(client.longValue("SELECT count(*) FROM m.history")).isEqualTo(214);
@@ -298,7 +299,7 @@ final class LostDisksTest {
             assertThat(cluster.weft("backup", fresh.toString()).orThrow().err())
                     .contains("leaves out an old version of model 'aged'. Version 1 has lost every copy");
             cluster.weft("backup", earlier.toString()).orThrow();
-            assertThat(earlier.resolve("files").resolve(lost.getFirst())).exists();
+            assertThat(savedAs(earlier, lost.getFirst())).exists();
 
             try (LocalCluster other = LocalCluster.of(2).threads(1).start();
                     Sql restored = other.connect()) {
@@ -334,8 +335,7 @@ final class LostDisksTest {
                     .doesNotContain("model 'copied'");
             assertThat(backedUp)
                     .isNotEmpty()
-                    .allSatisfy(file ->
-                            assertThat(backup.resolve("files").resolve(file)).exists());
+                    .allSatisfy(file -> assertThat(savedAs(backup, file)).exists());
         } finally {
             sql.execute("DROP MODEL copied");
         }
@@ -449,6 +449,11 @@ final class LostDisksTest {
     /** A segment has 20 bytes for each loss, and the fifth part of a file's name is its size. */
     private static boolean isSegmentOf(int losses, Path copy) {
         return copy.getFileName().toString().matches("f(-\\w+){3}-" + Long.toString(losses * 20L, 36) + "-\\w+");
+    }
+
+    /** A backup names a file by the kind and the id in its reference. */
+    private static Path savedAs(Path backup, String file) {
+        return backup.resolve("files").resolve(file.replaceFirst("(-\\w+){3}$", ""));
     }
 
     private static void awaitSafe(String model) {

@@ -1,8 +1,10 @@
 package dev.weft.acceptance.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.Await;
+import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,10 +92,42 @@ final class BackupTest {
                         "SELECT count(*), to_hex(checksum((key_id, to_array(block)))) FROM saved_vectors.embeddings";
                 assertThat(after.rows(vectors)).isEqualTo(before.rows(vectors));
             }
+            bringsBackSingleThings(before);
             before.execute("DROP MODEL saved");
             before.execute("DROP MODEL saved_trial");
             before.execute("DROP MODEL saved_vectors");
         }
+    }
+
+    @Test
+    void aBackupOfAnotherFormatIsRefused() throws IOException {
+        try (var index = new GZIPOutputStream(Files.newOutputStream(folder.resolve("backup.json.gz")))) {
+            index.write("{\"format\": 9}".getBytes(UTF_8));
+        }
+        assertThat(old.weft("restore", folder.toString()).messages())
+                .isEqualTo("weft: the backup in " + folder + " has format 9, and this release reads formats 1 to 3\n");
+    }
+
+    private void bringsBackSingleThings(Sql sql) {
+        String target = folder.toString();
+        assertThat(old.weft("restore", target, "--table", "backed_up.examples").messages())
+                .startsWith("weft: The name 'backed_up.examples' is taken");
+        assertThat(old.weft("restore", target, "--table", "backed_up.absent").messages())
+                .endsWith(" has no table 'backed_up.absent'\n");
+        old.weft("restore", target, "--table", "backed_up.examples", "--as", "twin")
+                .orThrow();
+        for (String query : QUERIES.subList(0, 2)) {
+            assertThat(sql.rows(query.replace("examples", "twin"))).isEqualTo(sql.rows(query));
+        }
+        assertThat(sql.rows("SHOW GRANTS ON TABLE twin").toString()).doesNotContain("backed_up_role");
+        sql.execute("DROP TABLE twin");
+        assertThat(sql.longValue(QUERIES.get(1))).as("the original's history").isEqualTo(500);
+
+        old.weft("restore", target, "--model", "saved", "--as", "saved_twin").orThrow();
+        sql.execute("TRAIN MODEL saved_twin FOR 100 ITERATIONS");
+        String latest = "SELECT version, fingerprint, best_version, tags FROM saved.versions ORDER BY 1 DESC LIMIT 1";
+        assertThat(sql.rows(latest.replace("saved", "saved_twin"))).isEqualTo(sql.rows(latest));
+        sql.execute("DROP MODEL saved_twin");
     }
 
     private static void fill(Sql sql) {
@@ -156,6 +191,9 @@ final class BackupTest {
         byte[] bytes = Files.readAllBytes(file);
         bytes[0] ^= 1;
         Files.write(file, bytes);
+        assertThat(Distribution.weft("backups", "check", folder.toString(), "--server=" + fresh.server(0))
+                        .messages())
+                .contains(file + " is missing or damaged\n", " has 1 missing or damaged files");
         assertThat(fresh.weft("restore", folder.toString()).messages())
                 .isEqualTo("weft: " + file + " is missing or damaged; nothing was restored\n");
         bytes[0] ^= 1;

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,15 +107,6 @@ final class StartingTest {
                 // The caller has hung up, or the test is over.
             }
         }
-    }
-
-    @Test
-    void aBackupOfAnotherFormatIsRefused() throws IOException {
-        try (var index = new GZIPOutputStream(Files.newOutputStream(dir.resolve("backup.json.gz")))) {
-            index.write("{\"format\": 9, \"listing\": 42}".getBytes(UTF_8));
-        }
-        assertThat(Distribution.weft("restore", dir.toString()).err())
-                .isEqualTo("weft: the backup in " + dir + " has format 9, and this release reads formats 1 to 3\n");
     }
 
     @Test

@@ -403,7 +403,9 @@ final class RightsTest {
                 "GRANT SELECT ON MODEL of_narrowed TO analyst");
         cluster.weft("admin", cluster.adminPassword, "backup", folder.toString())
                 .orThrow();
-        try (var records = new GZIPInputStream(Files.newInputStream(folder.resolve("backup.json.gz")))) {
+        try (var indexes = Files.newDirectoryStream(folder.resolve("dates"), "*.json.gz");
+                var records = new GZIPInputStream(
+                        Files.newInputStream(indexes.iterator().next()))) {
             assertThat(new String(records.readAllBytes(), UTF_8))
                     .contains("account/analyst")
                     .doesNotContain(passwordOf("analyst"), cluster.adminPassword);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Damages only the files of its own tables, so it can share a cluster. */
 final class StoreMaintenanceTest {
@@ -90,17 +91,22 @@ final class StoreMaintenanceTest {
     }
 
     @Test
-    void aDroppedTableIsNotCollectedUnderABackup() throws Exception {
+    void aDroppedTableIsNotCollectedUnderABackup(@TempDir Path folder) throws Exception {
         List<String> needed = createTable("upkeep_backed_up");
-        String backup = callBackups("POST", "").replace("\"", "");
+        String order = """
+                {"address": {"location": "%s"}, "action": {"@type": "Take", "keep": 1, "clientSharesFolder": true}}""".formatted(folder);
+        String backup = callBackups("POST", "", order).replace("\"", "");
         try {
+            Await.until(
+                    "the backup has its snapshot",
+                    () -> callBackups("GET", "/" + backup, "").contains("writers/"));
             sql.execute("DROP TABLE upkeep_backed_up");
             List<String> later = createTable("upkeep_later");
             sql.execute("DROP TABLE upkeep_later");
             disks.awaitCopies(later, 0);
             assertThat(needed).allMatch(file -> disks.holders(file).size() == Disks.COPIES);
         } finally {
-            callBackups("DELETE", "/" + backup);
+            callBackups("DELETE", "/" + backup, "");
         }
         disks.awaitCopies(needed, 0);
     }
@@ -147,10 +153,10 @@ final class StoreMaintenanceTest {
     }
 
     /** As {@code weft backup} begins and ends, but with no hurry in between. */
-    private String callBackups(String method, String path) throws Exception {
+    private String callBackups(String method, String path, String body) throws Exception {
         var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v3" + path))
                 .header("X-Trino-User", "test")
-                .method(method, BodyPublishers.noBody());
+                .method(method, BodyPublishers.ofString(body));
         try (var http = HttpClient.newHttpClient()) {
             var response = http.send(request.build(), BodyHandlers.ofString());
             assertThat(response.statusCode()).as(response.body()).isEqualTo(200);

@@ -26,11 +26,17 @@ final class StoreSimulation {
 
     private final StoreWorld world;
     private final StoreLedger ledger;
+    private Optional<StoreBackups> backups = Optional.empty();
     private boolean storming = true;
 
     StoreSimulation(long seed, StoreWorld.Variant variant) {
         world = new StoreWorld(seed, variant, this::boot);
         ledger = new StoreLedger(world);
+    }
+
+    StoreSimulation withBackups() {
+        backups = Optional.of(new StoreBackups(world, ledger));
+        return this;
     }
 
     /** Returns how often each thing happened. */
@@ -56,6 +62,7 @@ final class StoreSimulation {
             world.scheduler.sleep(AFTERMATH.plus(HEALING));
             checkHealed();
             checkExpiry();
+            backups.ifPresent(StoreBackups::checkHealed);
         });
         world.counts.put("steps", (int) world.scheduler.steps());
         return world.counts;
@@ -63,6 +70,7 @@ final class StoreSimulation {
 
     private void boot(StoreProcess boot) {
         var client = new StoreClient(world, ledger, boot, boot.startStore());
+        backups.ifPresent(all -> all.start(boot, client.store(), () -> storming));
         for (int thread = 0; thread < 2; thread++) {
             boot.repeat(() -> {
                 world.sleepUpTo(8);

@@ -108,6 +108,10 @@ public record BackupListing(
                 : new Put(record.key(), Json.write(version.withFiles(version.manifest(), copies)), record.roots());
     }
 
+    BackupListing withRecords(List<Put> others) {
+        return new BackupListing(cluster, revision, takenAt, others, copies);
+    }
+
     boolean hasVersions() {
         return count(Versions.PREFIX) > 0;
     }

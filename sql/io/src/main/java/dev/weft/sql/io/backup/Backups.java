@@ -1,60 +1,86 @@
 package dev.weft.sql.io.backup;
 
-import dev.weft.sql.tables.access.Access;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.store.FileRef;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
-import io.airlift.log.Logger;
-import java.nio.ByteBuffer;
+import dev.weft.store.backup.Archive;
+import dev.weft.store.backup.ArchiveWriter;
+import dev.weft.store.backup.Chore;
+import dev.weft.store.backup.FileDealer;
+import dev.weft.store.backup.Movers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
 
-/** Hands out one pinned snapshot: its {@code listing}, the old versions that are {@code lost}, the {@code lost-losses}, a {@code manifest?ref=} and a {@code piece?ref=&position=}. */
-final class Backups extends OpenTransfers<PinnedSnapshot> {
-    private static final Logger LOG = Logger.get(Backups.class);
-    private static final int PIECE_BYTES = 4 << 20;
+/** Takes, lists, checks and expires the backups of one archive. Each method returns what the user is to read. */
+record Backups(String cluster, Store store, Movers movers, Archive archive, BackupJob job) {
+    private static final int DAMAGED_FILES_NAMED_MAX = 1000;
 
-    private final String cluster;
-    private final Store store;
-
-    Backups(String cluster, Store store, Access access) {
-        super(access);
-        this.cluster = cluster;
-        this.store = store;
+    String take(BackupOrder.Take order) throws IOException, InterruptedException {
+        try (var writer = ArchiveWriter.open(movers, archive, job.headway);
+                PinnedSnapshot pin = movers.patiently(job.headway, store::pin)) {
+            BackupListing listing = BackupListing.of(cluster, pin.snapshot(), Instant.now());
+            if (order.clientSharesFolder()) {
+                job.awaitSighting(writer.mark());
+            }
+            Optional<BackupListing> earlier = writer.dates().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(SavedBackup.listingOf(archive, writer.dates().getLast()));
+            // After a disaster, the nightly backup may meet the new, empty cluster before anyone has restored.
+            if (earlier.isPresent() && !earlier.get().cluster().equals(cluster) && !order.replace()) {
+                throw new ClusterException(
+                        "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
+                                .formatted(archive.address(), earlier.get().summary()));
+            }
+            SavedBackup backup =
+                    new BackupContents(pin.snapshot(), store, writer, movers.fan(), job::warn).choose(listing, earlier);
+            writer.add(backup.files(), listing.takenAt(), new SavedBackup.Index(DataFormat.CURRENT, backup.listing()));
+            try {
+                writer.keepLatest(order.keep());
+            } catch (IOException | UncheckedIOException | ClusterException _) {
+                job.warn("The backup is whole, but older ones could not be expired; weft backups expire says why.");
+            }
+            return "Backed up to %s (%s; written: %s)."
+                    .formatted(archive.address(), backup.summary(), SavedBackup.readable(job.headway.bytesDone()));
+        }
     }
 
-    @Override
-    public String name() {
-        return "backups";
+    String list() throws IOException {
+        var lines = new StringJoiner("\n");
+        for (Archive.Dated date : SavedBackup.datesIn(archive)) {
+            SavedBackup backup = SavedBackup.read(archive, date);
+            lines.add(backup.time() + "  " + backup.summary()
+                    + (backup.listing().cluster().equals(cluster) ? "" : "; of another cluster"));
+        }
+        return lines.toString();
     }
 
-    @Override
-    PinnedSnapshot begin(Request request) {
-        PinnedSnapshot pin = store.pin();
-        LOG.info(
-                "User '%s' backs up revision %d", request.user(), pin.snapshot().revision());
-        return pin;
+    String check(String date) throws IOException {
+        SavedBackup backup = SavedBackup.find(archive, date);
+        List<FileRef> damaged = new FileDealer(movers, archive.address(), job.headway)
+                .deal(new Chore.Verify(), backup.files(), _ -> {});
+        if (!damaged.isEmpty()) {
+            damaged.stream()
+                    .limit(DAMAGED_FILES_NAMED_MAX)
+                    .map(archive::describeDamage)
+                    .forEach(job::warn);
+            throw new ClusterException(
+                    "The backup of %s has %d missing or damaged files. Move the damaged ones away, and the next backup writes again those that the cluster still has"
+                            .formatted(backup.time(), damaged.size()));
+        }
+        return "The backup of %s is whole (%s).".formatted(backup.time(), backup.summary());
     }
 
-    @Override
-    Response step(PinnedSnapshot pin, String step, Request request) {
-        return switch (step) {
-            case "listing" -> json(BackupListing.of(cluster, pin.snapshot(), Instant.now()));
-            case "lost" -> json(LostVersion.all(pin.snapshot(), store));
-            case "lost-losses" -> json(LostLosses.all(pin.snapshot(), store));
-            case "manifest" -> json(store.readManifest(fileOf(request)));
-            case "piece" ->
-                piece(fileOf(request), Long.parseLong(request.parameters().get("position")));
-            default -> throw new IllegalArgumentException("A backup has no step '%s'".formatted(step));
-        };
-    }
-
-    private Response piece(FileRef file, long position) {
-        byte[] bytes = new byte[(int) Math.min(PIECE_BYTES, file.size() - position)];
-        store.read(file, position, ByteBuffer.wrap(bytes));
-        return new Response("application/octet-stream", bytes);
-    }
-
-    private static FileRef fileOf(Request request) {
-        return FileRef.parse(request.parameters().get("ref"));
+    String expire(int keep) throws IOException {
+        SavedBackup.datesIn(archive);
+        try (var writer = ArchiveWriter.open(movers, archive, job.headway)) {
+            return "Backups expired: %d; kept: %d."
+                    .formatted(writer.keepLatest(keep), writer.dates().size());
+        }
     }
 }

@@ -1,16 +1,17 @@
 package dev.weft.sql.io.backup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.weft.store.backup.FileSet;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -24,14 +25,23 @@ public final class FileRefRewriter {
     /** A record may hold a user's text that mentions a file. Its own references are whole strings of JSON. */
     private static final Pattern WHOLE_REFERENCE = Pattern.compile("(?<=\")" + REFERENCE + "(?=\\\\*\")");
 
-    private final Map<String, String> names = new ConcurrentHashMap<>();
+    private final FileSet originals = new FileSet();
 
-    public void add(FileRef old, FileRef fresh) {
-        names.put(old.toString(), fresh.toString());
+    /** Each at the position of its original. */
+    private final FileSet copies = new FileSet();
+
+    public synchronized void add(FileRef old, FileRef fresh) {
+        if (originals.add(old)) {
+            checkState(copies.add(fresh), "two files have the new name %s", fresh);
+        }
     }
 
-    public boolean has(FileRef old) {
-        return names.containsKey(old.toString());
+    public synchronized boolean has(FileRef old) {
+        return originals.contains(old);
+    }
+
+    synchronized int size() {
+        return originals.size();
     }
 
     /** Rewrites a manifest, whose children must all have their new references already. */
@@ -63,10 +73,24 @@ public final class FileRefRewriter {
     }
 
     private String required(String old) {
-        return Objects.requireNonNull(names.get(old), () -> "The backup lacks file " + old);
+        return newName(old).orElseThrow(() -> new ClusterException("The backup lacks file " + old));
+    }
+
+    private synchronized Optional<String> newName(String old) {
+        try {
+            int position = originals.positionOf(FileRef.parse(old));
+            return position < 0 || !originals.get(position).toString().equals(old)
+                    ? Optional.empty()
+                    : Optional.of(copies.get(position).toString());
+        } catch (IllegalArgumentException _) {
+            // The text only looks like a reference.
+            return Optional.empty();
+        }
     }
 
     private String replaced(Pattern reference, String text) {
-        return reference.matcher(text).replaceAll(found -> names.getOrDefault(found.group(), found.group()));
+        return reference
+                .matcher(text)
+                .replaceAll(found -> newName(found.group()).orElseGet(found::group));
     }
 }

@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * The rules by which a backup's records enter a catalog. They may be too many for one transaction, so they are first
- * staged where nothing looks for them. One last transaction moves them all into place, if the cluster is still empty.
+ * staged where nothing looks for them. One last transaction moves them all into place, if that is still free.
  * So a restore that breaks off has changed nothing, and none overwrites a table.
  */
 final class RestoreRules {
@@ -28,7 +28,7 @@ final class RestoreRules {
     private static final String STAGING = PREFIX + "staging";
     private static final String STAGED = Transaction.STAGED_PREFIX;
 
-    private static final List<String> NAMED = List.of("schema/", "table/", Models.PREFIX);
+    static final List<String> NAMED = List.of("schema/", "table/", Models.PREFIX);
 
     /** What an empty cluster may have of its own, and what gives way to the backup's: users, grants and attached catalogs. */
     static final List<String> REPLACED = List.of("account/", "rights/", "attached/");
@@ -38,6 +38,28 @@ final class RestoreRules {
 
     /** The restore whose records are staged. It has been given up once its lease has ended. */
     private record Staging(String id, String lease) {}
+
+    /** Where restored records go. */
+    interface Place {
+        /** Refuses unless the place is free, and makes the transaction depend on that. */
+        Transaction.Builder requireFree(Transaction.Builder change);
+
+        /** Deletes what gives way to the records. */
+        default void clear(Transaction.Builder change) {}
+    }
+
+    /** The place of a whole backup, which is an empty cluster. */
+    static final Place WHOLE = new Place() {
+        @Override
+        public Transaction.Builder requireFree(Transaction.Builder change) {
+            return requireEmpty(change);
+        }
+
+        @Override
+        public void clear(Transaction.Builder change) {
+            REPLACED.forEach(change::deleteUnder);
+        }
+    };
 
     private RestoreRules() {}
 
@@ -50,19 +72,22 @@ final class RestoreRules {
                 .toList();
     }
 
-    static void install(Catalog catalog, Lease lease, List<Put> records) {
+    static void install(Catalog catalog, Lease lease, Place place, List<Put> records) {
         var staging = new Staging(UUID.randomUUID().toString(), lease.key());
-        catalog.update(snapshot -> lease.guard(requireEmpty(Transaction.on(snapshot)))
+        catalog.update(snapshot -> lease.guard(place.requireFree(Transaction.on(snapshot)))
                 .deleteUnder(STAGED)
                 .put(STAGING, staging)
                 .build());
         for (List<Put> batch : batches(records)) {
-            proceed(catalog, lease, staging, change -> {
+            proceed(catalog, lease, place, staging, change -> {
                 batch.forEach(record -> change.put(STAGED + record.key(), new RawValue(record.json()), record.roots()));
                 return change;
             });
         }
-        proceed(catalog, lease, staging, RestoreRules::reveal);
+        proceed(catalog, lease, place, staging, change -> {
+            place.clear(change);
+            return change.moveUnder(STAGED, "").delete(STAGING);
+        });
     }
 
     /** Deletes what a restore that broke off has staged, so that its files can be collected. */
@@ -75,7 +100,7 @@ final class RestoreRules {
         }
     }
 
-    static Transaction.Builder requireEmpty(Transaction.Builder change) {
+    private static Transaction.Builder requireEmpty(Transaction.Builder change) {
         if (!isEmpty(change.snapshot())) {
             throw new ClusterException(
                     "A backup can be restored only into a cluster with no schemas, tables or models");
@@ -95,19 +120,14 @@ final class RestoreRules {
     }
 
     private static void proceed(
-            Catalog catalog, Lease lease, Staging staging, UnaryOperator<Transaction.Builder> step) {
+            Catalog catalog, Lease lease, Place place, Staging staging, UnaryOperator<Transaction.Builder> step) {
         catalog.update(snapshot -> {
-            Transaction.Builder change = lease.guard(requireEmpty(Transaction.on(snapshot)));
+            Transaction.Builder change = lease.guard(place.requireFree(Transaction.on(snapshot)));
             if (!snapshot.get(STAGING, Staging.class).equals(Optional.of(staging))) {
                 throw new ClusterException("Another restore has begun meanwhile, so this one has restored nothing");
             }
             return step.apply(change.requireUnchanged(STAGING)).build();
         });
-    }
-
-    private static Transaction.Builder reveal(Transaction.Builder change) {
-        REPLACED.forEach(change::deleteUnder);
-        return change.moveUnder(STAGED, "").delete(STAGING);
     }
 
     private static List<List<Put>> batches(List<Put> records) {

@@ -1,124 +1,170 @@
 package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.Json;
-import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.membership.Membership;
-import dev.weft.sql.tables.access.Access;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.io.lost.NeededFiles;
+import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
-import dev.weft.store.FileWriter;
-import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
-import dev.weft.store.StoredFile;
-import io.airlift.log.Logger;
+import dev.weft.store.backup.Archive;
+import dev.weft.store.backup.Chore;
+import dev.weft.store.backup.FileDealer;
+import dev.weft.store.backup.FileSet;
+import dev.weft.store.backup.Movers;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.VersionManifest;
 import java.io.IOException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Takes a backup in, under one lease: each {@code file?copies=} and {@code manifest?copies=}, which get new references,
- * and last the {@code listing?format=} that names them.
+ * Puts a backup, or one part of it, into this cluster. The nodes write its files anew. The gateway then writes the manifests, which must
+ * hold the new references, and last the records.
  */
-final class Restores extends OpenTransfers<Restores.Restore> {
-    /** @param fewestCopies of any file that got fewer than it should have, for want of machines */
-    record Restore(OpenLease open, AtomicInteger fewestCopies) implements AutoCloseable {
-        FileRef noted(StoredFile file, CopyPlacement placement) {
-            if (file.machines().size() < placement.copies()) {
-                fewestCopies.accumulateAndGet(file.machines().size(), Math::min);
+record Restores(ClusterNode cluster, Store store, Movers movers, Migration migration, Archive archive, BackupJob job) {
+    String restore(BackupOrder.Restore order) throws IOException, InterruptedException {
+        SavedBackup backup = SavedBackup.find(archive, order.date());
+        if (order.part().isEmpty()) {
+            bringIn(
+                    backup.listing(),
+                    backup.files(),
+                    RestoreRules.WHOLE,
+                    "all",
+                    renamed -> migration.upToDate(backup.format(), RestoreRules.adapted(renamed)));
+            return "Restored the backup of %s (%s; read: %s)."
+                    .formatted(backup.time(), backup.summary(), SavedBackup.readable(job.headway.bytesDone()));
+        }
+        RestoredPart part = order.part().get();
+        BackupListing all = backup.listing();
+        BackupListing listing = all.withRecords(part.among(
+                migration.upToDate(backup.format(), ContentAge.withModelsDated(all.records())), backup.time()));
+        FileSet files = NeededFiles.under(
+                        listing.roots(),
+                        file -> Optional.of(file)
+                                .filter(backup.files()::contains)
+                                .map(archive::manifest),
+                        movers.fan())
+                .where(backup.files()::contains);
+        boolean isOwn = all.cluster().equals(cluster.clusterId());
+        bringIn(
+                listing,
+                files,
+                part,
+                part.key(),
+                renamed -> RestoredPart.withNewRights(
+                        renamed.records(), cluster.catalog().snapshot().revision(), isOwn));
+        return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored."
+                .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()));
+    }
+
+    private void bringIn(
+            BackupListing listing,
+            FileSet files,
+            RestoreRules.Place place,
+            String what,
+            Function<BackupListing, List<Put>> adapt)
+            throws InterruptedException {
+        place.requireFree(Transaction.on(cluster.catalog().snapshot()));
+        try (OpenLease open = store.openLease("weft restore");
+                var restored = new RestoredFiles(cluster.catalog(), store, open.lease(), listing.cluster(), what)) {
+            movers.patiently(job.headway, restored::resume);
+            Function<FileRef, Chore.Load> loadOf = file -> new Chore.Load(
+                    open.lease(),
+                    listing.copies()
+                            .getOrDefault(file.group(), CopyPlacement.table().copies()));
+            loadFiles(files, loadOf, restored);
+            writeManifests(files, loadOf, restored);
+            job.holdListeners();
+            job.headway.checkNotCancelled();
+            if (listing.hasVersions()) {
+                // A version is committed only with a majority of all members, however it was made.
+                cluster.membership().probeMajority(cluster.catalog().snapshot());
             }
-            return file.ref();
-        }
-
-        @Override
-        public void close() {
-            open.close();
-        }
-    }
-
-    private static final Logger LOG = Logger.get(Restores.class);
-
-    private final Catalog catalog;
-    private final Membership membership;
-    private final Store store;
-    private final Migration migration;
-
-    Restores(ClusterNode cluster, Store store, Access access, Migration migration) {
-        super(access);
-        this.catalog = cluster.catalog();
-        this.membership = cluster.membership();
-        this.store = store;
-        this.migration = migration;
-    }
-
-    @Override
-    public String name() {
-        return "restores";
-    }
-
-    @Override
-    Restore begin(Request request) {
-        RestoreRules.requireEmpty(Transaction.on(catalog.snapshot()));
-        return new Restore(store.openLease("weft restore"), new AtomicInteger(Integer.MAX_VALUE));
-    }
-
-    @Override
-    Response step(Restore restore, String step, Request request) throws IOException {
-        Lease lease = restore.open().lease();
-        return switch (step) {
-            case "file" -> json(restore.noted(write(lease, request), placementOf(request)));
-            case "manifest" ->
-                json(restore.noted(
-                        store.writeManifest(lease, placementOf(request), read(request, Manifest.class)),
-                        placementOf(request)));
-            case "listing" ->
-                json(install(
-                        lease,
-                        read(request, BackupListing.class)
-                                .onAtMost(restore.fewestCopies().get()),
-                        Integer.parseInt(request.parameters().get("format")),
-                        request.user()));
-            default -> throw new IllegalArgumentException("A restore has no step '%s'".formatted(step));
-        };
-    }
-
-    @Override
-    void dropAbandoned() {
-        super.dropAbandoned();
-        if (catalog.isLeader()) {
-            RestoreRules.discardAbandoned(catalog);
+            RestoreRules.install(
+                    cluster.catalog(),
+                    open.lease(),
+                    restored.guarding(place),
+                    adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())));
         }
     }
 
-    private StoredFile write(Lease lease, Request request) throws IOException {
-        try (FileWriter writer = store.create(lease, placementOf(request))) {
-            request.body().transferTo(writer);
-            return writer.finish();
+    private void loadFiles(FileSet files, Function<FileRef, Chore.Load> loadOf, RestoredFiles restored) {
+        var dealer = new FileDealer(movers, archive.address(), job.headway);
+        try {
+            for (Chore.Load load : files.stream().map(loadOf).distinct().toList()) {
+                FileSet lacking = files.where(file -> !file.manifest()
+                        && loadOf.apply(file).equals(load)
+                        && !restored.names().has(file));
+                List<FileRef> damaged = dealer.deal(load, lacking, batch -> restored.add(batch, load));
+                if (!damaged.isEmpty()) {
+                    throw new ClusterException(archive.describeDamage(damaged.getFirst()) + "; nothing was restored");
+                }
+            }
+        } finally {
+            restored.checkpoint();
         }
     }
 
-    /** Places a restored file by a random key. Without one, every file would go to this gateway's own copy group. */
-    private static CopyPlacement placementOf(Request request) {
-        int copies = Integer.parseInt(request.parameters().get("copies"));
-        return (copies == CopyPlacement.table().copies() ? CopyPlacement.table() : CopyPlacement.upTo(copies))
-                .byKey(ThreadLocalRandom.current().nextLong());
-    }
-
-    private String install(Lease lease, BackupListing listing, int format, String user) {
-        if (listing.hasVersions()) {
-            // A version is committed only with a majority of all members, however it was made.
-            membership.probeMajority(catalog.snapshot());
+    /** Writes them from the bottom up, since each must hold its children's new references. */
+    private void writeManifests(FileSet files, Function<FileRef, Chore.Load> loadOf, RestoredFiles restored) {
+        FileRefRewriter names = restored.names();
+        Map<FileRef, List<FileRef>> awaited = new ConcurrentHashMap<>();
+        List<FileRef> left = files.stream().filter(FileRef::manifest).toList().reversed();
+        while (!left.isEmpty()) {
+            List<FileRef> due = left.stream()
+                    .filter(file ->
+                            awaited.getOrDefault(file, List.of()).stream().allMatch(names::has))
+                    .toList();
+            movers.fan().forEach(due, file -> {
+                Manifest manifest = withoutLostLosses(archive.manifest(file), files);
+                List<FileRef> lacking = manifest.children().stream()
+                        .filter(child -> !names.has(child))
+                        .toList();
+                awaited.put(file, lacking);
+                if (lacking.isEmpty()) {
+                    Chore.Load load = loadOf.apply(file);
+                    restored.note(
+                            file,
+                            movers.patiently(
+                                    job.headway,
+                                    () -> store.writeManifest(
+                                            load.lease(),
+                                            load.placement().byKey(file.id().serial()),
+                                            names.of(manifest))),
+                            load);
+                }
+            });
+            left = left.stream().filter(file -> !names.has(file)).toList();
         }
-        RestoreRules.install(catalog, lease, migration.upToDate(format, RestoreRules.adapted(listing)));
-        LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());
-        return listing.summary();
     }
 
-    private static <T> T read(Request request, Class<T> type) throws IOException {
-        return Json.read(request.body().readAllBytes(), type);
+    /**
+     * A backup leaves out a lost file of a model's history, and the restored history has a gap there. It also leaves out
+     * the weights of a version whose manifest only fills a gap.
+     */
+    private static Manifest withoutLostLosses(Manifest manifest, FileSet saved) {
+        Set<FileRef> absent = manifest.children().stream()
+                .filter(child -> !saved.contains(child))
+                .collect(Collectors.toSet());
+        if (absent.isEmpty()) {
+            return manifest;
+        }
+        VersionManifest version = VersionManifest.parse(manifest);
+        LossHistory history = version.history().without(absent);
+        return Collections.disjoint(version.stateFiles(), absent)
+                ? version.withHistory(history).toManifest()
+                : VersionManifest.of(List.of(), history).toManifest();
     }
 }

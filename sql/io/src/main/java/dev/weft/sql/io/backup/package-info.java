@@ -1,2 +1,2 @@
-/** The gateway's end of {@code weft backup} and {@code weft restore}. It treats records and files as opaque. */
+/** The gateway's part in backups and restores: which records and files belong to one, and the jobs that have the nodes move them. */
 package dev.weft.sql.io.backup;

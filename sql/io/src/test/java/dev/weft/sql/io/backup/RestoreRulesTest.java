@@ -168,7 +168,7 @@ final class RestoreRulesTest {
                 throw e.getCause();
             }
         });
-        RestoreRules.install(watched, lease, RestoreRules.adapted(listing));
+        RestoreRules.install(watched, lease, RestoreRules.WHOLE, RestoreRules.adapted(listing));
     }
 
     /** All but the name of the original cluster, which every restore adds. */

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * Loads the connectors for attached catalogs from {@code lib/lake}. On the class path, even their jars' indexes would cost
  * every node some heap; here they are opened on first use. Unlike Trino's own loaders it prefers the node's classes, so no library is loaded twice.
  */
-final class LakeClassLoader extends PluginClassLoader {
+public final class LakeClassLoader extends PluginClassLoader {
     private static final ClassLoader NODE = LakeClassLoader.class.getClassLoader();
 
-    LakeClassLoader() {
+    public LakeClassLoader() {
         super("lake", jars(), NODE, List.of(), List.of());
     }
 

@@ -1,0 +1,74 @@
+package dev.weft.sql.io.backup;
+
+import dev.weft.cluster.base.DataFormat;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.io.lost.NeededFiles;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.store.backup.ArchiveWriter;
+import dev.weft.store.backup.Fan;
+import dev.weft.store.backup.FileSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Decides what a backup of a snapshot holds. That is everything, but for those lost parts of models that it can do without. */
+record BackupContents(Snapshot snapshot, Store store, ArchiveWriter archive, Fan fan, Consumer<String> warnings) {
+    SavedBackup choose(BackupListing whole, Optional<BackupListing> earlier) {
+        BackupListing listing = whole;
+        for (LostVersion lost : LostVersion.all(snapshot, store)) {
+            listing = withoutUnlessSaved(listing, lost, earlier);
+        }
+        Set<FileRef> leftOut = lossesToLeaveOut();
+        listing.roots().forEach(leftOut::remove);
+        FileSet files = NeededFiles.under(
+                listing.roots(),
+                file -> leftOut.contains(file) ? Optional.empty() : Optional.of(archive.manifest(file)),
+                fan);
+        return new SavedBackup(
+                DataFormat.CURRENT, listing, leftOut.isEmpty() ? files : files.where(file -> !leftOut.contains(file)));
+    }
+
+    /**
+     * Leaves a lost version out of the backup, unless the earlier backup has it. That is then its last copy, and it
+     * stays. Having its manifest is not enough, since one that only fills a gap in a history comes without the weights.
+     * It may have the version in other files, from before its third copy.
+     */
+    private BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<BackupListing> earlier) {
+        List<FileRef> roots =
+                listing.rootsOf(lost.key()).stream().map(FileRef::parse).toList();
+        if (earlier.filter(saved -> saved.roots().containsAll(roots)).isPresent()) {
+            return listing;
+        }
+        return earlier.flatMap(saved -> listing.withVersionOf(saved, lost.key()))
+                .orElseGet(() -> {
+                    warnings.accept("The backup leaves out an old version of model '%s'. %s."
+                            .formatted(lost.model(), lost.loss()));
+                    return listing.without(lost.key());
+                });
+    }
+
+    /** The lost files of models' histories, except those of which the archive has the last copy. */
+    private Set<FileRef> lossesToLeaveOut() {
+        Set<FileRef> leftOut = new HashSet<>();
+        for (LostLosses lost : LostLosses.all(snapshot, store)) {
+            if (!archive.has(lost.file())) {
+                warnings.accept("The backup leaves out the losses of iterations %d to %d of model '%s', which are lost."
+                        .formatted(lost.firstIteration(), lost.lastIteration(), lost.model()));
+            }
+            noteLacking(lost.file(), leftOut);
+        }
+        return leftOut;
+    }
+
+    /** A manifest that fills a gap may itself have been saved without some of its losses. */
+    private void noteLacking(FileRef file, Set<FileRef> lacking) {
+        if (!archive.has(file)) {
+            lacking.add(file);
+        } else if (file.manifest()) {
+            NeededFiles.historyOf(archive.manifest(file)).forEach(losses -> noteLacking(losses, lacking));
+        }
+    }
+}

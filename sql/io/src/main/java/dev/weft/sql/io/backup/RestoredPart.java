@@ -1,0 +1,145 @@
+package dev.weft.sql.io.backup;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * One table, view or model of a backup. It comes back as a new object, with an id of its own, so the original may still exist beside it.
+ *
+ * @param key of its record in the backup
+ * @param newKey of its record in this cluster, which must be free
+ */
+public record RestoredPart(String key, String newKey) implements RestoreRules.Place {
+    /** Earlier than any revision, even those that a restore has shifted below zero. */
+    private static final long BEFORE_ALL = Long.MIN_VALUE / 2;
+
+    public static RestoredPart table(SchemaTableName name, SchemaTableName newName) {
+        return new RestoredPart(Tables.key(name), Tables.key(newName));
+    }
+
+    public static RestoredPart model(String name, String newName) {
+        return new RestoredPart(Models.key(name), Models.key(newName));
+    }
+
+    String describe() {
+        return describe(key) + (key.equals(newKey) ? "" : " as '%s'".formatted(nameOf(newKey)));
+    }
+
+    /** Picks its records from a backup's, and gives them its new name and id. Any beyond its own and its rights have its id in their keys. */
+    List<Put> among(List<Put> records, String time) {
+        Put own = records.stream()
+                .filter(record -> record.key().equals(key))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("The backup of %s has no %s".formatted(time, describe(key))));
+        String newId = UUID.randomUUID().toString();
+        String id = isModel(key)
+                ? Json.read(own.json(), Model.class).id()
+                : Json.read(own.json(), Relation.class) instanceof Relation.Table table ? table.id() : newId;
+        Map<String, String> newKeys = Map.of(key, newKey, Rights.key(key), Rights.key(newKey));
+        List<Put> picked = records.stream()
+                .filter(record -> newKeys.containsKey(record.key())
+                        || (isOfAnId(record.key()) && record.key().contains("/" + id)))
+                .map(record -> new Put(
+                        newKeys.getOrDefault(record.key(), record.key().replace(id, newId)),
+                        record.json().replace('"' + id + '"', '"' + newId + '"'),
+                        record.roots()))
+                .toList();
+        if (!isModel(key)) {
+            return picked;
+        }
+        String recipes =
+                Versions.recipePrefix(Json.read(own.json(), Model.class)).replace(id, newId);
+        return picked.stream().map(record -> renamed(record, recipes)).toList();
+    }
+
+    /** Users choose the rest of these keys, and could put an id there. */
+    private static boolean isOfAnId(String key) {
+        return key.matches("[a-z-]+/[0-9a-f-]{36}(/.*)?")
+                && Stream.concat(RestoreRules.NAMED.stream(), RestoreRules.REPLACED.stream())
+                        .noneMatch(key::startsWith);
+    }
+
+    private Put renamed(Put record, String recipes) {
+        if (record.key().equals(newKey)) {
+            return new Put(newKey, Json.write(renamed(Json.read(record.json(), Model.class))), record.roots());
+        }
+        if (record.key().startsWith(recipes)) {
+            TrainingRecipe recipe = Json.read(record.json(), TrainingRecipe.class);
+            return new Put(record.key(), Json.write(recipe.withModel(renamed(recipe.model()))), record.roots());
+        }
+        return record;
+    }
+
+    private Model renamed(Model model) {
+        return new Model(nameOf(newKey), model.id(), model.createdAt(), model.definition(), model.inputs());
+    }
+
+    /**
+     * Keeps the owner, but no grant, since some may have been revoked after the backup. A model of another cluster has read none of this
+     * one's tables, so no right to those may show what it remembers.
+     */
+    static List<Put> withNewRights(List<Put> records, long revision, boolean ofThisCluster) {
+        return records.stream()
+                .map(record -> Rights.objectOf(record.key())
+                        .map(object -> {
+                            Rights old = Json.read(record.json(), Rights.class);
+                            Optional<Long> fittedAt = Optional.of(
+                                            ofThisCluster ? old.contentSince().orElse(old.since()) : BEFORE_ALL)
+                                    .filter(_ -> isModel(object));
+                            return new Rights(old.format(), old.owner(), revision, Map.of(), fittedAt)
+                                    .asRecord(record.key());
+                        })
+                        .orElse(record))
+                .toList();
+    }
+
+    @Override
+    public Transaction.Builder requireFree(Transaction.Builder change) {
+        // A model is a schema too.
+        String schema = isModel(newKey) ? nameOf(newKey) : Tables.nameOf(newKey).getSchemaName();
+        boolean schemaExists = Tables.schemaExists(change.snapshot(), schema);
+        if (!key.equals(newKey)
+                && !newKey.substring(newKey.lastIndexOf('/') + 1).matches("[a-z_][a-z0-9_]{0,127}")) {
+            throw new ClusterException("A new name may have only letters, digits and underscores");
+        }
+        if (change.snapshot().get(newKey).isPresent()
+                || (isModel(newKey) && (schemaExists || Tables.BUILT_IN_SCHEMAS.contains(schema)))) {
+            throw new ClusterException("The name '%s' is taken, and nothing was restored; give another with --as"
+                    .formatted(nameOf(newKey)));
+        }
+        if (!isModel(newKey) && !schemaExists) {
+            throw new ClusterException(
+                    "Schema '%s' does not exist; create it, or name another with --as".formatted(schema));
+        }
+        return change.requireAbsent(newKey).requireUnchanged(Tables.schemaKey(schema));
+    }
+
+    private static boolean isModel(String key) {
+        return key.startsWith(Models.PREFIX);
+    }
+
+    private static String nameOf(String key) {
+        return isModel(key)
+                ? key.substring(Models.PREFIX.length())
+                : Tables.nameOf(key).toString();
+    }
+
+    private static String describe(String key) {
+        return "%s '%s'".formatted(isModel(key) ? "model" : "table", nameOf(key));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.weft.sql.io.lost;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import com.google.common.base.Splitter;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.store.backup.Fan;
+import dev.weft.store.backup.FileSet;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The rows of {@code system.lost_files}: each lost file, once for each thing that needs it. */
+record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
+    static final List<ColumnMetadata> COLUMNS = List.of(
+            new ColumnMetadata("file", VARCHAR),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("needed_by", VARCHAR),
+            new ColumnMetadata("name", VARCHAR),
+            new ColumnMetadata("row_count", BIGINT));
+
+    private record Needer(String kind, String name) {}
+
+    List<List<Object>> rows() {
+        FileSet lost = LostFiles.in(snapshot, store, fan).lost();
+        List<List<Object>> rows = new ArrayList<>();
+        if (lost.size() > 0) {
+            recordsByNeeder().forEach((needer, records) -> {
+                Map<FileRef, Long> counts = rowCounts(records.getFirst(), lost);
+                NeededFiles.of(records, store, fan).stream()
+                        .filter(lost::contains)
+                        .forEach(file -> rows.add(Arrays.asList(
+                                file.toString(), file.size(), needer.kind(), needer.name(), counts.get(file))));
+            });
+        }
+        return rows;
+    }
+
+    /** The further records of a table or a model have its id in their keys. */
+    private Map<Needer, List<Entry>> recordsByNeeder() {
+        Map<String, Needer> byKey = new HashMap<>();
+        Map<String, Needer> byId = new HashMap<>();
+        for (String schema : Tables.schemas(snapshot)) {
+            Tables.relations(snapshot, schema).forEach((name, relation) -> {
+                if (relation instanceof Relation.Table table) {
+                    byKey.put(Tables.key(name), new Needer("table", name.toString()));
+                    byId.put(table.id(), new Needer("table history", name.toString()));
+                }
+            });
+        }
+        for (Model model : Models.all(snapshot)) {
+            byKey.put(Models.key(model.name()), new Needer("model", model.name()));
+            byId.put(model.id(), new Needer("model", model.name()));
+            snapshot.scan(Versions.recipePrefix(model))
+                    .forEach(recipe -> byKey.put(recipe.key(), new Needer("model source", model.name())));
+        }
+        return snapshot.scan("").stream()
+                .filter(record -> !record.roots().isEmpty())
+                .collect(Collectors.groupingBy(record -> Stream.concat(
+                                Stream.ofNullable(byKey.get(record.key())),
+                                Splitter.on('/')
+                                        .splitToStream(record.key())
+                                        .flatMap(part -> Stream.ofNullable(byId.get(part))))
+                        .findFirst()
+                        .orElseGet(() -> new Needer("other", record.key()))));
+    }
+
+    private Map<FileRef, Long> rowCounts(Entry record, FileSet lost) {
+        Map<FileRef, Long> counts = new HashMap<>();
+        if (Tables.isRelationKey(record.key()) && record.as(Relation.class) instanceof Relation.Table table) {
+            try {
+                // The filter passes no file, so one step walks the whole tree.
+                new ManifestTree(store, 0).files(table.current().roots()).next(entry -> {
+                    if (lost.contains(entry.ref())) {
+                        counts.put(entry.ref(), entry.tree().rows());
+                        return false;
+                    }
+                    return entry.ref().manifest();
+                });
+            } catch (UnreadableFileException _) {
+                // The counts that lie beyond a manifest which is out of reach stay unknown.
+            }
+        }
+        return counts;
+    }
+}

@@ -1,0 +1,215 @@
+package dev.weft.store.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DataFormat;
+import dev.weft.cluster.base.Json;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.disk.VerifiedInput;
+import dev.weft.store.node.ManifestCache;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+
+/**
+ * The backups in one target. They share {@code files/}, where each file is named by its id and has the bytes that it has in the store, so
+ * its reference verifies it. Each backup has a list of its files and an index in {@code dates/}, and counts once it has both.
+ *
+ * <p>Formats 1 and 2 have one backup, whose index also lists its files. Those are named by their references, and manifests are JSON.
+ */
+public record Archive(TargetAddress address, BackupTarget target) implements AutoCloseable {
+    static final String FILES = "files";
+
+    private static final String MARK = "weft-backups";
+    private static final String DATES = "dates";
+    private static final String INDEX = ".json.gz";
+    private static final String LIST = ".files.gz";
+    private static final String SINGLE_INDEX = "backup.json.gz";
+    private static final String SINGLE_LOCK = "backup.lock";
+    private static final Pattern DATE_NAME = Pattern.compile("(\\d{9}-[\\w-]+)(\\.json\\.gz|\\.files\\.gz)");
+
+    /** One backup. The names begin with a count, so their order rests on no clock. */
+    public record Dated(String name) {
+        private static final Dated SINGLE = new Dated("000000000");
+
+        private String item(String suffix) {
+            return equals(SINGLE) ? SINGLE_INDEX : DATES + "/" + name + suffix;
+        }
+    }
+
+    private record Header(int format) {}
+
+    private record SingleIndex(Map<String, Integer> checksums) {}
+
+    /** The whole backups, oldest first. */
+    public List<Dated> dates() throws IOException {
+        Set<String> names = namesOfDates();
+        Stream<Dated> dates = names.stream()
+                .map(DATE_NAME::matcher)
+                .filter(name -> name.matches() && name.group(2).equals(INDEX) && names.contains(name.group(1) + LIST))
+                .map(name -> new Dated(name.group(1)));
+        return Stream.concat(target.has(SINGLE_INDEX) ? Stream.of(Dated.SINGLE) : Stream.empty(), dates)
+                .toList();
+    }
+
+    public <T> T index(Dated date, Class<T> type) throws IOException {
+        try (var in = new GZIPInputStream(target.open(date.item(INDEX)))) {
+            byte[] json = in.readAllBytes();
+            int format = Json.read(json, Header.class).format();
+            if (!DataFormat.isReadable(format)) {
+                throw new ClusterException(
+                        "the backup in %s %s".formatted(address, DataFormat.describeUnreadable(format)));
+            }
+            return Json.read(json, type);
+        } catch (ZipException | EOFException | IllegalArgumentException e) {
+            throw damaged(date.item(INDEX), e);
+        }
+    }
+
+    public FileSet filesOf(List<Dated> dates) throws IOException {
+        var files = new FileSet();
+        for (Dated date : dates) {
+            if (date.equals(Dated.SINGLE)) {
+                index(date, SingleIndex.class).checksums().keySet().forEach(name -> files.add(FileRef.parse(name)));
+                continue;
+            }
+            try (var lines = new BufferedReader(
+                    new InputStreamReader(new GZIPInputStream(target.open(date.item(LIST))), UTF_8))) {
+                for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                    files.add(FileRef.parse(line));
+                }
+            } catch (ZipException | EOFException | IllegalArgumentException e) {
+                throw damaged(date.item(LIST), e);
+            }
+        }
+        return files;
+    }
+
+    /** Reading to the end fails with a {@link VerifiedInput.Mismatch} if the file is damaged. */
+    InputStream open(FileRef file) throws IOException {
+        try {
+            return new VerifiedInput(file, target.open(nameOf(file)));
+        } catch (NoSuchFileException _) {
+            InputStream bytes = target.open(FILES + "/" + file);
+            return new VerifiedInput(file, file.manifest() ? fromJson(file, bytes) : bytes);
+        }
+    }
+
+    private static InputStream fromJson(FileRef file, InputStream json) throws IOException {
+        try (json) {
+            return new ByteArrayInputStream(ManifestCache.encode(Json.read(json.readAllBytes(), Manifest.class))
+                    .array());
+        } catch (IllegalArgumentException _) {
+            throw new VerifiedInput.Mismatch(file);
+        }
+    }
+
+    public Manifest manifest(FileRef file) {
+        try (InputStream in = open(file)) {
+            return ManifestCache.decode(file, ByteBuffer.wrap(in.readAllBytes()));
+        } catch (NoSuchFileException | VerifiedInput.Mismatch e) {
+            throw new ClusterException(describeDamage(file), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public String describeDamage(FileRef file) {
+        return "%s/%s is missing or damaged".formatted(address, nameOf(file));
+    }
+
+    /** The kind and the id, which are the first three parts of a reference. */
+    public static String nameOf(FileRef file) {
+        return FILES + "/" + String.join("-", Arrays.copyOf(file.toString().split("-", -1), 3));
+    }
+
+    /** Makes an empty place into an archive, and refuses one that holds other things. */
+    void establish() throws IOException {
+        if (target.has(MARK)) {
+            return;
+        }
+        if (!target.prepare() && !target.has(SINGLE_LOCK) && !target.has(MARK)) {
+            throw new ClusterException(address + " is neither empty nor a backup");
+        }
+        target.put(MARK, new byte[0]);
+        // A writer of format 2 would delete every file that it does not know, but refuses a folder without this.
+        target.delete(SINGLE_LOCK);
+        target.sync("");
+    }
+
+    /** Writes the list of a backup that follows these. It counts once it is {@linkplain #confirm confirmed}. */
+    Dated announce(List<Dated> earlier, String label, FileSet files) throws IOException {
+        int count = earlier.isEmpty() ? 0 : Integer.parseInt(earlier.getLast().name(), 0, 9, 10);
+        var date = new Dated("%09d-%s".formatted(count + 1, label));
+        var bytes = new ByteArrayOutputStream();
+        try (var lines = new PrintWriter(new GZIPOutputStream(bytes), false, UTF_8)) {
+            files.stream().forEach(lines::println);
+        }
+        target.sync(FILES);
+        target.put(date.item(LIST), bytes.toByteArray());
+        return date;
+    }
+
+    void confirm(Dated date, Object index) throws IOException {
+        target.put(date.item(INDEX), Json.pack(index));
+        target.sync(DATES);
+    }
+
+    /** Deletes the halves of backups. Afterwards no writer that has lost its claim can complete one. */
+    void dropUnfinished(TargetClaim claim) throws IOException {
+        Set<String> names = namesOfDates();
+        claim.check();
+        for (String name : names) {
+            Matcher parts = DATE_NAME.matcher(name);
+            if (parts.lookingAt()
+                    && !(parts.matches()
+                            && names.containsAll(List.of(parts.group(1) + INDEX, parts.group(1) + LIST)))) {
+                target.delete(DATES + "/" + name);
+            }
+        }
+        target.sync(DATES);
+    }
+
+    void drop(Dated date) throws IOException {
+        target.delete(date.item(INDEX));
+        target.delete(date.item(LIST));
+        target.sync(date.equals(Dated.SINGLE) ? "" : DATES);
+    }
+
+    private Set<String> namesOfDates() throws IOException {
+        Set<String> names = new TreeSet<>();
+        target.list(DATES, item -> names.add(item.name()));
+        return names;
+    }
+
+    private ClusterException damaged(String item, Exception cause) {
+        return new ClusterException(
+                "%s/%s is damaged; delete it to give up that backup".formatted(address, item), cause);
+    }
+
+    @Override
+    public void close() {
+        target.close();
+    }
+}

@@ -1,0 +1,147 @@
+package dev.weft.store.backup;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.UnreadableFileException;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Adds a backup to an archive, and expires old ones. It keeps no state: the files that are there say what is left to do.
+ *
+ * <p>Open it before taking the snapshot. Whatever it then finds in the archive, and neither a backup nor the snapshot needs, was given up
+ * before the snapshot. So no later backup needs it either, even if this writer is paused and deletes it after another has taken over.
+ */
+public final class ArchiveWriter implements AutoCloseable {
+    private static final DateTimeFormatter LABEL =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX").withZone(ZoneOffset.UTC);
+
+    private final Movers movers;
+    private final Archive archive;
+    private final Headway headway;
+    private final TargetClaim claim;
+    private final List<Archive.Dated> dates;
+    private final FileSet ofDates;
+    private final Inventory found;
+
+    private ArchiveWriter(Movers movers, Archive archive, Headway headway, TargetClaim claim) throws IOException {
+        this.movers = movers;
+        this.archive = archive;
+        this.headway = headway;
+        this.claim = claim;
+        archive.dropUnfinished(claim);
+        dates = new ArrayList<>(archive.dates());
+        ofDates = archive.filesOf(dates);
+        found = Inventory.of(archive);
+    }
+
+    /** Waits until this cluster's other writers have ended. */
+    public static ArchiveWriter open(Movers movers, Archive archive, Headway headway) throws IOException {
+        TargetClaim claim = TargetClaim.take(movers, archive, headway);
+        try {
+            return new ArchiveWriter(movers, archive, headway, claim);
+        } catch (IOException | RuntimeException e) {
+            claim.close();
+            throw e;
+        }
+    }
+
+    public String mark() {
+        return claim.mark();
+    }
+
+    public List<Archive.Dated> dates() {
+        return List.copyOf(dates);
+    }
+
+    public boolean has(FileRef file) {
+        return found.hasWhole(file, ofDates);
+    }
+
+    /** Reads a manifest from the store, or from the archive if the store cannot give it. */
+    public Manifest manifest(FileRef file) {
+        claim.renew();
+        return movers.patiently(headway, () -> {
+            try {
+                return movers.store.readManifest(file);
+            } catch (UnreadableFileException e) {
+                if (has(file)) {
+                    return archive.manifest(file);
+                }
+                throw e;
+            }
+        });
+    }
+
+    /**
+     * Has the nodes write those of the files that the archive lacks, and then records the backup. What an unfinished backup has left, and
+     * this one does not need, goes first: it may have filled the disk.
+     *
+     * @param index is written as JSON, and has a {@code format}
+     */
+    public Archive.Dated add(FileSet files, Instant takenAt, Object index) throws IOException {
+        found.delete(file -> !files.contains(file) && !ofDates.contains(file), claim, movers.fan());
+        try {
+            if (!archive.address().isS3()) {
+                movers.requireShared(archive.address(), mark());
+            }
+            new FileDealer(movers, archive.address(), headway, claim::renew)
+                    .deal(new Chore.Save(mark()), files.where(file -> !has(file)), _ -> {});
+        } catch (ClusterException e) {
+            // To a node, a claim that was lost looks like a folder that is not shared.
+            claim.check();
+            throw e;
+        }
+        requireAll(files);
+        headway.checkNotCancelled();
+        Archive.Dated date =
+                archive.announce(dates, "%s-%08x".formatted(LABEL.format(takenAt), movers.random.nextInt()), files);
+        // Whoever takes over after this finds the list. It spares the files if the index is there too, and otherwise
+        // deletes the list first.
+        claim.check();
+        archive.confirm(date, index);
+        claim.check();
+        dates.add(date);
+        return date;
+    }
+
+    /** The nodes' word is not enough: one may see the gateway's folder, and yet write to a layer or a cache of its own. */
+    private void requireAll(FileSet files) throws IOException {
+        Inventory now = Inventory.of(archive);
+        Optional<FileRef> absent =
+                files.stream().filter(file -> !now.hasWhole(file, ofDates)).findFirst();
+        claim.check();
+        if (absent.isPresent()) {
+            throw new ClusterException(
+                    "The gateway does not see %s/%s, which a node wrote; all nodes must share that folder, under that path"
+                            .formatted(archive.address(), Archive.nameOf(absent.get())));
+        }
+    }
+
+    /** Deletes all backups but the latest few, with the files that only they need, and returns how many went. */
+    public int keepLatest(int count) throws IOException {
+        List<Archive.Dated> expired = List.copyOf(dates.subList(0, Math.max(0, dates.size() - count)));
+        if (!expired.isEmpty()) {
+            dates.removeAll(expired);
+            FileSet needed = archive.filesOf(dates);
+            FileSet released = archive.filesOf(expired);
+            for (Archive.Dated date : expired) {
+                claim.check();
+                archive.drop(date);
+            }
+            found.delete(file -> released.contains(file) && !needed.contains(file), claim, movers.fan());
+        }
+        return expired.size();
+    }
+
+    @Override
+    public void close() {
+        claim.close();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.store.backup;
+
+import com.google.common.collect.Iterators;
+import dev.weft.store.FileRef;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What one listing found among an archive's files. It reads none of them: a file has its name only once it is whole. */
+public final class Inventory {
+    private static final Pattern BY_ID = Pattern.compile("[fm](-[0-9a-z]{1,13}){2}");
+    private static final int DELETIONS_PER_CHECK = 64;
+
+    private final Archive archive;
+
+    /** References that have only a kind, an id and a size. */
+    private final FileSet byId = new FileSet();
+
+    /** The files of formats 1 and 2, which were written in place. */
+    private final FileSet byReference = new FileSet();
+
+    private final List<String> drafts = new ArrayList<>();
+
+    private Inventory(Archive archive) {
+        this.archive = archive;
+    }
+
+    public static Inventory of(Archive archive) throws IOException {
+        var inventory = new Inventory(archive);
+        archive.target().list(Archive.FILES, inventory::note);
+        return inventory;
+    }
+
+    private void note(BackupTarget.Item item) {
+        Matcher name = BY_ID.matcher(item.name());
+        try {
+            if (name.matches()) {
+                byId.add(FileRef.parse(item.name() + "-0-" + Long.toString(item.size(), Character.MAX_RADIX) + "-0"));
+            } else if (name.lookingAt() && item.name().endsWith(".draft")) {
+                drafts.add(item.name());
+            } else {
+                byReference.add(FileRef.parse(item.name()));
+            }
+        } catch (IllegalArgumentException _) {
+            // It is not ours, and is left alone.
+        }
+    }
+
+    /** @param vouchedFor the files of finished backups */
+    public boolean hasWhole(FileRef file, FileSet vouchedFor) {
+        int position = byId.positionOf(file);
+        return position >= 0
+                ? byId.get(position).size() == file.size()
+                : byReference.contains(file) && vouchedFor.contains(file);
+    }
+
+    /** Deletes the drafts, and the files that pass the test, which may go only by their ids. */
+    void delete(Predicate<FileRef> unneeded, TargetClaim claim, Fan fan) throws IOException {
+        Iterator<String> names = Iterators.concat(
+                drafts.stream().map(name -> Archive.FILES + "/" + name).iterator(),
+                byId.stream().filter(unneeded).map(Archive::nameOf).iterator(),
+                byReference.stream()
+                        .filter(unneeded)
+                        .map(file -> Archive.FILES + "/" + file)
+                        .iterator());
+        for (var batches = Iterators.partition(names, DELETIONS_PER_CHECK); batches.hasNext(); ) {
+            claim.check();
+            fan.forEach(batches.next(), name -> {
+                try {
+                    archive.target().delete(name);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.weft.acceptance.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.acceptance.lake.S3Server;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All three disks of some files are lost for good, and the last backup is on S3. */
+final class BadDayTest {
+    private static final String ROWS =
+            "SELECT n, sha512(to_big_endian_64(n)) noise, n % 30 AS day FROM UNNEST(sequence(1, 9000)) t(n)";
+    private static final String CONTENT = "SELECT count(*), sum(n), to_hex(checksum(noise)) FROM readings";
+    private static final String LOST = "SELECT DISTINCT name FROM system.lost_files WHERE needed_by = 'table'";
+    private static final String TARGET = "s3://lake/nightly";
+
+    @TempDir
+    private Path dir;
+
+    private S3Server s3;
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void start() throws IOException {
+        s3 = new S3Server(dir);
+        cluster = LocalCluster.of(5)
+                .gateways(1)
+                .dedicatedGateways()
+                .threads(1)
+                .memory("1G")
+                .start();
+    }
+
+    @AfterEach
+    void stop() {
+        try (var _ = s3) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void lostFilesComeBackAndLaterWritesStay() throws IOException {
+        var disks = new Disks(cluster);
+        try (Sql sql = cluster.connect()) {
+            sql.execute("CREATE TABLE readings WITH (partitioned_by = ARRAY['day']) AS " + ROWS);
+            List<List<Object>> content = sql.rows("WITH readings AS (" + ROWS + ") " + CONTENT);
+            List<String> files = disks.filesOf("readings");
+
+            assertThat(weft("wrong", "backup").messages())
+                    .startsWith("weft: The gateway cannot use " + TARGET)
+                    .doesNotContain(S3Server.ACCESS_KEY);
+            List<LocalNode> doomed = disks.holders(files.getFirst());
+            doomed.getFirst().kill();
+            assertThat(weft(S3Server.SECRET_KEY, "backup").orThrow().out()).startsWith("Backed up to " + TARGET);
+            assertThat(weft(S3Server.SECRET_KEY, "backup").orThrow().out()).endsWith("written: 0B).\n");
+            assertThat(weft(S3Server.SECRET_KEY, "backups list").orThrow().out())
+                    .hasLineCount(2);
+            assertThat(weft(S3Server.SECRET_KEY, "backups expire --keep=1")
+                            .orThrow()
+                            .out())
+                    .isEqualTo("Backups expired: 1; kept: 1.\n");
+
+            doomed.forEach(LocalNode::wipe);
+            cluster.startAll();
+            assertThat(sql.column(LOST)).containsExactly("main.readings");
+            assertThatThrownBy(() -> sql.rows(CONTENT)).hasMessageContaining("is lost");
+            sql.execute("CREATE TABLE later AS SELECT 7 n");
+
+            assertThat(weft(S3Server.SECRET_KEY, "restore --lost-files")
+                            .orThrow()
+                            .out())
+                    .startsWith("Lost files restored: ");
+            assertThat(sql.rows(CONTENT)).isEqualTo(content);
+            assertThat(sql.longValue("SELECT sum(n) FROM later")).isEqualTo(7);
+            assertThat(sql.column(LOST)).isEmpty();
+            disks.awaitCopies(files, Disks.COPIES);
+
+            assertThat(cluster.nodes())
+                    .allSatisfy(
+                            node -> assertThat(node.log()).doesNotContain(S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
+        }
+    }
+
+    private Command weft(String secretKey, String words) {
+        String all = "%s %s --server=%s --s3-endpoint=%s --s3-region=us-east-1"
+                .formatted(words, TARGET, cluster.server(0), s3.endpoint());
+        return Distribution.weft(
+                List.of(all.split(" ", -1)),
+                Map.of(
+                        "AWS_ACCESS_KEY_ID",
+                        S3Server.ACCESS_KEY,
+                        "AWS_SECRET_ACCESS_KEY",
+                        secretKey,
+                        "AWS_SESSION_TOKEN",
+                        ""));
+    }
+}
