@@ -59,7 +59,8 @@ record JobFollower(BackupOrder order) implements GatewayWatchdog.Work<Integer> {
             while (status.end().isEmpty()) {
                 bar.show(
                         (double) status.bytesDone() / status.bytes(),
-                        ByteSize.readable((double) status.bytesDone()) + " of " + ByteSize.readable((double) status.bytes()));
+                        ByteSize.readable((double) status.bytesDone()) + " of "
+                                + ByteSize.readable((double) status.bytes()));
                 status.markToFind().ifPresent(this::requireShared);
                 status = statusIn(
                         status.markToFind().isPresent() ? session.put("", BodyPublishers.noBody()) : session.get(""));

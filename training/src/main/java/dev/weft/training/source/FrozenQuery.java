@@ -45,6 +45,11 @@ public record FrozenQuery(
         return FILE_LIST.matcher(snapshot).replaceAll("");
     }
 
+    /** The same query, which keeps only some of its files alive, since the others are lost. */
+    public FrozenQuery keepingOnly(List<String> whole) {
+        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format);
+    }
+
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */
     public boolean isOfThisRelease() {
         return format == DataFormat.CURRENT;

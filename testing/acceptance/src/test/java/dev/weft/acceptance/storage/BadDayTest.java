@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.acceptance.lake.S3Server;
+import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -87,10 +89,37 @@ final class BadDayTest {
             assertThat(sql.column(LOST)).isEmpty();
             disks.awaitCopies(files, Disks.COPIES);
 
+            writesOffWhatNoBackupHas(sql, disks);
+
             assertThat(cluster.nodes())
                     .allSatisfy(
                             node -> assertThat(node.log()).doesNotContain(S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
         }
+    }
+
+    /** The table's history and a model's recipe name the file too, and would each fail every backup. */
+    private void writesOffWhatNoBackupHas(Sql sql, Disks disks) {
+        sql.execute("CREATE TABLE fresh AS SELECT n * 0.1e0 x, n % 2 odd FROM UNNEST(sequence(1, 100)) t(n)");
+        List<String> lost = disks.filesOf("fresh");
+        sql.execute("INSERT INTO fresh VALUES (7, 1)");
+        sql.execute("CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8]) AS TABLE fresh");
+        sql.execute("TRAIN MODEL m TO VERSION 1");
+        Await.until("no copy is left", () -> {
+            for (String file : lost) {
+                for (LocalNode node : cluster.nodes()) {
+                    Files.deleteIfExists(Disks.copy(node, file));
+                }
+            }
+            return sql.longValue("SELECT coalesce(sum(row_count), 0) FROM system.lost_files") == 100;
+        });
+        assertThat(sql.column("SELECT DISTINCT needed_by || ' ' || name FROM system.lost_files"))
+                .containsExactlyInAnyOrder("table main.fresh", "table history main.fresh", "model source m");
+
+        assertThat(sql.rows("WRITE OFF LOST FILES FROM readings")).isEmpty();
+        assertThat(sql.rows("WRITE OFF LOST FILES FROM main.fresh")).containsExactly(List.of("main.fresh", 100L));
+        assertThat(sql.column("SELECT x FROM fresh")).containsExactly(7.0);
+        assertThat(sql.rows("SELECT * FROM system.lost_files")).isEmpty();
+        weft(S3Server.SECRET_KEY, "backup").orThrow();
     }
 
     private Command weft(String secretKey, String words) {

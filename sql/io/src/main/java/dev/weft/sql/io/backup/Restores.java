@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -57,14 +58,15 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                                 .map(archive::manifest),
                         movers.fan())
                 .where(backup.files()::contains);
-        boolean isOwn = all.cluster().equals(cluster.clusterId());
+        OptionalLong ownRevision =
+                all.cluster().equals(cluster.clusterId()) ? OptionalLong.of(all.revision()) : OptionalLong.empty();
         bringIn(
                 listing,
                 files,
                 part,
                 part.key(),
                 renamed -> RestoredPart.withNewRights(
-                        renamed.records(), cluster.catalog().snapshot().revision(), isOwn));
+                        renamed.records(), cluster.catalog().snapshot(), ownRevision));
         return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored."
                 .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()));
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Follows manifests from some roots to all the files that those need. */
 public final class NeededFiles {
@@ -39,11 +40,12 @@ public final class NeededFiles {
 
     /** As far as the store can tell just now. */
     static FileSet of(Collection<Entry> records, Store store, Fan fan) {
+        return of(records.stream().flatMap(record -> record.roots().stream()), store, fan);
+    }
+
+    static FileSet of(Stream<String> roots, Store store, Fan fan) {
         return under(
-                records.stream()
-                        .flatMap(record -> record.roots().stream())
-                        .map(FileRef::parse)
-                        .toList(),
+                roots.map(FileRef::parse).toList(),
                 file -> {
                     try {
                         return Optional.of(store.readManifest(file));
