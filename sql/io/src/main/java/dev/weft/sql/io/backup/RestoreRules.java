@@ -10,6 +10,7 @@ import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.TablePointers;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class RestoreRules {
         @Override
         public void clear(Transaction.Builder change) {
             REPLACED.forEach(change::deleteUnder);
+            DroppedTable.purgeAll(change);
         }
     };
 

@@ -39,6 +39,13 @@ final class RestoreRulesTest {
         assertThatThrownBy(() -> restore(monday, () -> {})).hasMessageContaining(NOT_EMPTY);
     }
 
+    @Test
+    void theHistoryOfADroppedTableDoesNotJoinARestoredOneOfItsId() {
+        put("table-version/id/7", "from after the backup");
+        restore(tuesday, () -> {});
+        assertThat(catalog.snapshot().scan("table-version/")).isEmpty();
+    }
+
     /** Such a character takes twelve bytes in a transaction. */
     @Test
     void recordsFullOfCharactersBeyondTheBasicPlaneAreRestored() {
