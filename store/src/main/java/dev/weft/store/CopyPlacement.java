@@ -8,7 +8,8 @@ import java.util.OptionalLong;
  * @param copies how many copies to make, if that many machines are up
  * @param minCopies the write fails rather than make fewer. Only a cluster with fewer machines than {@code copies} up
  *     ever makes fewer than {@code copies}, and it makes the rest when it can
- * @param key if absent, the file goes to the writer's own copy group
+ * @param key if absent, the file goes to a copy group of the writer's own. One with three copies goes elsewhere while
+ *     each of those has a node that is down
  * @param kept whether the copies stay for the time of retention once nothing needs the file, while there is room
  */
 public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean kept) {
@@ -50,5 +51,10 @@ public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean
     /** Files with equal keys go to the same nodes, whoever writes them, while those nodes are up. */
     public CopyPlacement byKey(long key) {
         return new CopyPlacement(copies, minCopies, OptionalLong.of(key), kept);
+    }
+
+    /** Like {@link #byKey}, but the turns 0, 1, 2 and so on of one series, such as a table's buckets, are dealt evenly over the nodes. */
+    public CopyPlacement inTurn(int series, int turn) {
+        return byKey(((long) series << Integer.SIZE) | Integer.toUnsignedLong(turn));
     }
 }

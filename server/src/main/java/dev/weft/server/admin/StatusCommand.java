@@ -12,7 +12,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -23,6 +27,8 @@ import picocli.CommandLine.Mixin;
 public final class StatusCommand implements Callable<Integer> {
     private static final List<String> NODE_COLUMNS =
             List.of("address", "machine", "rack", "role", "state", "cores", "memory", "stored", "free");
+
+    private static final int MACHINES_IN_A_LARGE_CLUSTER = 16;
 
     /** The state of all files together. */
     private record Copies(long missing, long lostFiles, Set<String> waits) {
@@ -73,6 +79,7 @@ public final class StatusCommand implements Callable<Integer> {
     private boolean printNodes(Copies copies, ResultSet nodes) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
         List<String> troubles = new ArrayList<>();
+        Map<String, String> racksByMachine = new HashMap<>();
         int up = 0;
         int gateways = 0;
         long seats = 0;
@@ -83,6 +90,9 @@ public final class StatusCommand implements Callable<Integer> {
             seats = Math.max(seats, nodes.getLong("gateway_seats"));
             keptBytes += nodes.getLong("kept_bytes");
             rows.add(describe(nodes));
+            if (nodes.getBoolean("computes")) {
+                racksByMachine.put(nodes.getString("machine"), nodes.getString("rack"));
+            }
             if (nodes.getBoolean("gateway")
                     && !nodes.getBoolean("serving")
                     && nodes.getString("state").equals("active")) {
@@ -107,7 +117,18 @@ public final class StatusCommand implements Callable<Integer> {
         }
         copies.waits().forEach(wait -> out.println("Repair waits for " + wait + "."));
         troubles.forEach(out::println);
+        rackWarning(racksByMachine.values()).ifPresent(out::println);
         return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();
+    }
+
+    /** @param racks the rack of each machine that stores files */
+    static Optional<String> rackWarning(Collection<String> racks) {
+        long unnamed = racks.stream().filter("default"::equals).count();
+        return unnamed < MACHINES_IN_A_LARGE_CLUSTER
+                ? Optional.empty()
+                : Optional.of(
+                        "Warning: %d machines name no rack, so all copies of a file may lie in one. Start each node with its --rack."
+                                .formatted(unnamed));
     }
 
     private boolean printJobs(ResultSet jobs) throws SQLException {

@@ -37,7 +37,7 @@ public final class LocalCopies {
     private final Disk disk;
     private final KeptCopies kept;
     private final String machine;
-    private final Set<FileRef> present = ConcurrentHashMap.newKeySet();
+    private final FilesByGroup present = new FilesByGroup();
 
     /**
      * Copies in which a read has failed, or that were taken back and have not been read yet. Each stays on the disk until it is replaced or collected, since its other
@@ -107,9 +107,9 @@ public final class LocalCopies {
         return has(file) && read(file, 0, ByteBuffer.allocate(0));
     }
 
-    /** A live view of the copies believed to be good. */
-    public Set<FileRef> good() {
-        return Collections.unmodifiableSet(present);
+    /** The copies believed to be good. Only this class may change the set. */
+    public FilesByGroup good() {
+        return present;
     }
 
     /** A live view of the copies in which a read has failed. */

@@ -11,8 +11,11 @@ import java.util.stream.Stream;
  * no new files until the move is over.
  *
  * @param copies how many members it should have, machines permitting
+ * @param sealed it is {@linkplain GroupSize large enough}, and writers choose it no more
+ * @param sealedAfter the revision of the entry that the seal replaced, until the group changes again, and otherwise zero
+ * @param balancing it is moving at the {@link Balancer}'s wish, so its leavers go although they are sound
  */
-public record CopyGroup(int id, int copies, List<Holder> holders) {
+public record CopyGroup(int id, int copies, List<Holder> holders, boolean sealed, long sealedAfter, boolean balancing) {
     public static final String PREFIX = "store/group/";
 
     /**
@@ -36,6 +39,10 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
 
     public CopyGroup {
         holders = List.copyOf(holders);
+    }
+
+    public CopyGroup(int id, int copies, List<Holder> holders) {
+        this(id, copies, holders, false, 0, false);
     }
 
     public static String key(int id) {
@@ -78,7 +85,36 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
     }
 
     public CopyGroup with(List<Holder> others) {
-        return new CopyGroup(id, copies, others);
+        return others.equals(holders) ? this : new CopyGroup(id, copies, others, sealed, 0, false);
+    }
+
+    /** The group as it moves to these nodes, for the sake of balance. */
+    public CopyGroup boundFor(List<Member> target) {
+        List<String> ids = target.stream().map(Member::id).toList();
+        Stream<Holder> present = holders.stream().map(holder -> holder.leaving(!ids.contains(holder.node())));
+        Stream<Holder> newcomers =
+                target.stream().filter(member -> !nodes().contains(member.id())).map(Holder::newcomer);
+        return new CopyGroup(id, copies, Stream.concat(present, newcomers).toList(), sealed, 0, true);
+    }
+
+    /** @param revision of the entry that has this group */
+    public CopyGroup seal(long revision) {
+        return new CopyGroup(id, copies, holders, true, revision, balancing);
+    }
+
+    public CopyGroup reopened() {
+        return new CopyGroup(id, copies, holders, false, 0, balancing);
+    }
+
+    /**
+     * Whether the group takes a file whose writer chose it at that revision of its entry. A seal changes no holder, so the
+     * files that were on their way need not be sent again.
+     */
+    public static boolean admits(Snapshot snapshot, int id, long chosenAt) {
+        return snapshot.get(key(id))
+                .filter(entry -> entry.revision() == chosenAt
+                        || entry.as(CopyGroup.class).sealedAfter() == chosenAt)
+                .isPresent();
     }
 
     /** The group once its move is over. */

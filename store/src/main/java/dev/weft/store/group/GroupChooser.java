@@ -4,7 +4,9 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -21,10 +23,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Chooses the group for a new file, and records the group in the catalog if it is new. */
+/**
+ * Chooses the group for a new file, and records the group in the catalog if it is new. Three copies go to a planned
+ * {@linkplain Triples triple}. Fewer go to a {@linkplain HomeGroups home group}, and so do three while no triple is usable.
+ */
 public final class GroupChooser {
-    private static final int NODES_PER_FIRST_DISK_MAX = 3;
+
     private static final int ATTEMPTS_MAX = 10;
 
     /** Keeps group ids short, since one is part of every file reference. */
@@ -35,10 +41,25 @@ public final class GroupChooser {
 
     private record Plan(List<Member> usable, List<Entry> groups, HomeGroups homes) {}
 
+    private record KnownTriples(Optional<Entry> plan, List<Entry> members, Triples triples) {}
+
+    private record Place(int copies, List<Holder> holders) {
+        boolean isOpenIn(CopyGroup group) {
+            return group.copies() == copies
+                    && !group.sealed()
+                    && group.holders().size() == holders.size()
+                    && group.holders().containsAll(holders);
+        }
+    }
+
     private final ClusterNode cluster;
     private final GroupView view;
     private final StandIns standIns;
     private final Map<Integer, Plan> lastPlanByCopies = new ConcurrentHashMap<>();
+    private volatile Optional<KnownTriples> knownTriples = Optional.empty();
+
+    /** The group that was last found open in each place. It spares most files a search through all groups. */
+    private final Map<Place, Integer> lastOpen = new ConcurrentHashMap<>();
 
     public GroupChooser(ClusterNode cluster, GroupView view) {
         this.cluster = cluster;
@@ -55,46 +76,111 @@ public final class GroupChooser {
         Predicate<Member> isUsable =
                 member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id());
         Snapshot snapshot = view.atLeast(0);
-        if (machines(storing(snapshot, isUsable)) < placement.copies()) {
-            // Settle for fewer copies only after a fresh, linearizable read of the members.
-            snapshot = view.refresh();
-        }
         for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
-            List<Member> storing = storing(snapshot, isUsable);
-            List<Member> usable = storing.stream().filter(isUsable).toList();
-            if (machines(usable) < copiesNeeded(placement, machines(storing))) {
+            Optional<List<Member>> members = plannedTriple(snapshot, placement, salt, isUsable);
+            if (members.isEmpty()) {
+                if (attempt == 0 && machines(storing(snapshot, isUsable)) < placement.copies()) {
+                    // Settle for fewer copies only after a fresh, linearizable read of the members.
+                    snapshot = view.refresh();
+                    continue;
+                }
+                members = homeGroup(snapshot, placement, salt, isUsable);
+            }
+            if (members.isEmpty()) {
                 return Optional.empty();
             }
-            List<Entry> groups = snapshot.scan(CopyGroup.PREFIX);
-            HomeGroups homes = homes(withoutTheSick(usable, placement.copies()), groups, placement.copies());
-            List<Member> members = placement.key().isPresent()
-                    ? homes.forKey(placement.key().getAsLong())
-                    : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
-            Set<String> shaky = standIns.in(snapshot);
-            Predicate<Member> isSteady = member -> !shaky.contains(member.id());
-            if (members.stream().noneMatch(isSteady)) {
-                if (standIns.cameTogether(storing, snapshot)) {
-                    refuseIfDisksAreStillMislaid(isUsable);
-                    return Optional.empty();
-                }
-                if (storing.stream().anyMatch(isSteady)) {
-                    members = HomeGroups.withOneOf(
-                            members,
-                            cluster.self().id(),
-                            usable.stream().filter(isSteady).toList());
-                    if (members.stream().noneMatch(isSteady)) {
-                        return Optional.empty();
-                    }
-                }
-            }
-            members = withAFirstDisk(members, usable, placement, snapshot);
-            Optional<Choice> choice = find(groups, members, placement.copies());
+            Optional<Choice> choice = find(snapshot, members.get(), placement.copies());
             if (choice.isPresent()) {
                 return choice;
             }
-            snapshot = view.atLeast(register(snapshot, members, placement.copies()));
+            snapshot = view.atLeast(register(snapshot, members.get(), placement.copies()));
         }
         return Optional.empty();
+    }
+
+    /** Seals a group that a holder has found full, unless it has changed since it was chosen. */
+    public void seal(Choice choice) {
+        Snapshot snapshot = view.current();
+        String key = CopyGroup.key(choice.group());
+        Optional<CopyGroup> group = snapshot.get(key)
+                .filter(entry -> entry.revision() == choice.revision())
+                .map(entry -> entry.as(CopyGroup.class));
+        // Pairs hold the versions of running jobs, which come and go, and whose commits should wait for nothing more.
+        if (group.isEmpty() || group.get().copies() != TriplePlan.COPIES) {
+            return;
+        }
+        Transaction sealing = Transaction.on(snapshot)
+                .requireUnchanged(key)
+                .put(key, group.get().seal(choice.revision()))
+                .build();
+        try {
+            view.atLeast(cluster.catalog().commit(sealing).revision());
+        } catch (CatalogUnavailable _) {
+            // The file is safe all the same, and the writer of the next one will try again.
+        }
+    }
+
+    private Optional<List<Member>> plannedTriple(
+            Snapshot snapshot, CopyPlacement placement, long salt, Predicate<Member> isUsable) {
+        if (placement.copies() != TriplePlan.COPIES) {
+            return Optional.empty();
+        }
+        Triples triples = triples(snapshot);
+        Predicate<Member> isWell = isUsable.and(member -> cluster.membership().isFitFor(Duty.NEW_FILES, member.id()));
+        Supplier<Predicate<List<Member>>> reliable = Suppliers.memoize(() -> standIns.reliableIn(snapshot));
+        Predicate<List<Member>> willDo =
+                triple -> triple.stream().allMatch(isWell) && reliable.get().test(triple);
+        return placement.key().isPresent()
+                ? triples.forKey(placement.key().getAsLong(), willDo)
+                : triples.forWriter(cluster.self().id(), salt, willDo);
+    }
+
+    private Triples triples(Snapshot snapshot) {
+        Optional<Entry> plan = snapshot.get(TriplePlan.KEY);
+        List<Entry> members = snapshot.scan(Member.PREFIX);
+        Optional<KnownTriples> known = knownTriples.filter(
+                last -> last.plan().equals(plan) && last.members().equals(members));
+        if (known.isEmpty()) {
+            known = Optional.of(
+                    new KnownTriples(plan, members, TriplePlan.in(snapshot).among(Member.allIn(snapshot))));
+            knownTriples = known;
+            lastOpen.clear();
+        }
+        return known.get().triples();
+    }
+
+    private Optional<List<Member>> homeGroup(
+            Snapshot snapshot, CopyPlacement placement, long salt, Predicate<Member> isUsable) {
+        List<Member> storing = storing(snapshot, isUsable);
+        List<Member> usable = storing.stream().filter(isUsable).toList();
+        if (machines(usable) < copiesNeeded(placement, machines(storing))) {
+            return Optional.empty();
+        }
+        List<Entry> groups = snapshot.scan(CopyGroup.PREFIX).stream()
+                .filter(entry -> entry.as(CopyGroup.class).copies() == placement.copies())
+                .toList();
+        HomeGroups homes = homes(withoutTheSick(usable, placement.copies()), groups, placement.copies());
+        List<Member> members = placement.key().isPresent()
+                ? homes.forKey(placement.key().getAsLong())
+                : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
+        Set<String> shaky = standIns.in(snapshot);
+        Predicate<Member> isSteady = member -> !shaky.contains(member.id());
+        if (members.stream().noneMatch(isSteady)) {
+            if (standIns.cameTogether(storing, snapshot)) {
+                refuseIfDisksAreStillMislaid(isUsable);
+                return Optional.empty();
+            }
+            if (storing.stream().anyMatch(isSteady)) {
+                members = HomeGroups.withOneOf(
+                        members,
+                        cluster.self().id(),
+                        usable.stream().filter(isSteady).toList());
+                if (members.stream().noneMatch(isSteady)) {
+                    return Optional.empty();
+                }
+            }
+        }
+        return Optional.of(withAFirstDisk(members, usable, placement, snapshot));
     }
 
     /** Leaves out the nodes that are sick or about to leave, unless a file would then have fewer copies, or lie in one rack. */
@@ -131,7 +217,7 @@ public final class GroupChooser {
         String kept = placement.key().isPresent()
                 ? group.getFirst().id()
                 : cluster.self().id();
-        return onFirstDisks.size() * NODES_PER_FIRST_DISK_MAX < usable.size()
+        return StandIns.areRare(onFirstDisks.size(), usable.size())
                 ? group
                 : HomeGroups.withOneOf(group, kept, onFirstDisks);
     }
@@ -174,17 +260,17 @@ public final class GroupChooser {
         return plan.homes();
     }
 
-    private static Optional<Choice> find(List<Entry> groups, List<Member> members, int copies) {
-        List<Holder> wanted = members.stream().map(Holder::of).toList();
-        for (Entry entry : groups) {
-            CopyGroup group = entry.as(CopyGroup.class);
-            if (group.copies() == copies
-                    && group.holders().size() == wanted.size()
-                    && group.holders().containsAll(wanted)) {
-                return Optional.of(new Choice(group.id(), entry.revision(), members));
-            }
-        }
-        return Optional.empty();
+    private Optional<Choice> find(Snapshot snapshot, List<Member> members, int copies) {
+        var place = new Place(copies, members.stream().map(Holder::of).toList());
+        Predicate<Entry> isOpen = entry -> place.isOpenIn(entry.as(CopyGroup.class));
+        Optional<Choice> choice = Optional.ofNullable(lastOpen.get(place))
+                .flatMap(id -> snapshot.get(CopyGroup.key(id)))
+                .filter(isOpen)
+                .or(() ->
+                        snapshot.scan(CopyGroup.PREFIX).stream().filter(isOpen).findFirst())
+                .map(entry -> new Choice(entry.as(CopyGroup.class).id(), entry.revision(), members));
+        choice.ifPresent(found -> lastOpen.put(place, found.group()));
+        return choice;
     }
 
     /**
@@ -199,6 +285,10 @@ public final class GroupChooser {
         var group = new CopyGroup(id, copies, members.stream().map(Holder::of).toList());
         Transaction.Builder transaction =
                 Transaction.on(snapshot).requireAbsent(CopyGroup.key(id)).put(CopyGroup.key(id), group);
+        if (copies == TriplePlan.COPIES && snapshot.get(TriplePlan.KEY).isEmpty()) {
+            // A plan that is not recorded follows from the groups, and so would change with this one.
+            transaction.requireAbsent(TriplePlan.KEY).put(TriplePlan.KEY, TriplePlan.in(snapshot));
+        }
         for (Member member : members) {
             // A node that has begun to drain must not slip into a new group unnoticed, by us or by whoever removes it.
             transaction.requireUnchanged(Member.key(member.id()));

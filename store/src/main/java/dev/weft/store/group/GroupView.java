@@ -4,7 +4,10 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** What this node knows of groups and members. It may be stale, but never goes backwards. */
 public final class GroupView {
@@ -15,7 +18,7 @@ public final class GroupView {
     public GroupView(Catalog catalog) {
         this.catalog = catalog;
         try {
-            catalog.follow(CopyGroup.PREFIX);
+            follow();
         } catch (CatalogUnavailable _) {
             // An election must not keep a node from starting. The first refresh tries again.
         }
@@ -23,13 +26,20 @@ public final class GroupView {
 
     public Snapshot current() {
         Snapshot followed = catalog.latest();
-        return followed.covers(CopyGroup.PREFIX) ? newer(fetched.get(), followed) : fetched.get();
+        return followed.covers(CopyGroup.PREFIX) && followed.covers(TriplePlan.KEY)
+                ? newer(fetched.get(), followed)
+                : fetched.get();
     }
 
     /** Fetches the groups and members with a linearizable read. */
     public Snapshot refresh() {
-        catalog.follow(CopyGroup.PREFIX);
-        Snapshot fresh = fetched.accumulateAndGet(catalog.snapshot(CopyGroup.PREFIX, Member.PREFIX), GroupView::newer);
+        follow();
+        // A worker that asks for just the prefixes that it follows is sent only what has changed.
+        Set<String> prefixes = new TreeSet<>(catalog.latest().prefixes());
+        Stream.of(CopyGroup.PREFIX, TriplePlan.KEY, Member.PREFIX)
+                .filter(prefix -> prefixes.stream().noneMatch(prefix::startsWith))
+                .forEach(prefixes::add);
+        Snapshot fresh = fetched.accumulateAndGet(catalog.snapshot(prefixes.toArray(String[]::new)), GroupView::newer);
         if (firstFetchedRevision < 0) {
             firstFetchedRevision = fresh.revision();
         }
@@ -45,6 +55,11 @@ public final class GroupView {
     public long revisionAtStart() {
         atLeast(0);
         return firstFetchedRevision;
+    }
+
+    private void follow() {
+        catalog.follow(TriplePlan.KEY);
+        catalog.follow(CopyGroup.PREFIX);
     }
 
     private static Snapshot newer(Snapshot first, Snapshot second) {

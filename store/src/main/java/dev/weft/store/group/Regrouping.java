@@ -2,11 +2,14 @@ package dev.weft.store.group;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.group.CopyGroup.Holder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +39,19 @@ public final class Regrouping {
         }
     }
 
+    /** The groups that stay on the same nodes share their repair among so many newcomers, since each makes a further triple. */
+    private static final int NEWCOMERS_MAX = 4;
+
     private final Map<String, Member> members = new LinkedHashMap<>();
+    private final Map<String, List<Member>> recruitableByRack = new HashMap<>();
     private final Set<String> alive;
     private final Set<String> givenUp;
     private final Disks disks;
     private final Multiset<String> groupsHeld = HashMultiset.create();
+    private final Multiset<String> groupsJoined = HashMultiset.create();
+
+    /** For the full holders that stay in some group, the nodes that are joining them. */
+    private final SetMultimap<Set<String>, String> newcomers = HashMultimap.create();
 
     /** @param givenUp members that have been silent for longer than the grace period */
     public Regrouping(
@@ -49,7 +60,17 @@ public final class Regrouping {
         this.alive = alive;
         this.givenUp = givenUp;
         this.disks = disks;
-        groups.forEach(group -> groupsHeld.addAll(group.nodes()));
+        members.stream()
+                .filter(member -> member.takesWork() && alive.contains(member.id()))
+                .forEach(member -> recruitableByRack
+                        .computeIfAbsent(member.rack(), _ -> new ArrayList<>())
+                        .add(member));
+        for (CopyGroup group : groups) {
+            groupsHeld.addAll(group.nodes());
+            group.staying()
+                    .filter(Holder::joining)
+                    .forEach(holder -> countJoining(holder, group.staying().toList()));
+        }
     }
 
     /** The group as it should be. If all is well, that is equal to the given one. */
@@ -57,8 +78,14 @@ public final class Regrouping {
         List<Holder> holders =
                 new ArrayList<>(group.holders().stream().map(this::whereItIsNow).toList());
         List<Holder> staying = new ArrayList<>();
+        // A move for the sake of balance goes on only while its whole target is sound. Otherwise the leavers stay.
+        boolean keepsItsCourse = group.balancing()
+                && group.staying().allMatch(holder -> isSound(holder, group))
+                && !group.staying().allMatch(holder -> disks.standsIn(holder.node()));
         List<Holder> fullFirst = holders.stream()
-                .sorted(comparing(Holder::joining).thenComparing(holder -> disks.standsIn(holder.node())))
+                .sorted(comparing((Holder holder) -> keepsItsCourse && holder.leaving())
+                        .thenComparing(Holder::joining)
+                        .thenComparing(holder -> disks.standsIn(holder.node())))
                 .toList();
         for (Holder holder : fullFirst) {
             if (staying.size() < group.copies()
@@ -74,6 +101,7 @@ public final class Regrouping {
             if (newcomer.isEmpty()) {
                 break;
             }
+            countJoining(newcomer.get(), staying);
             holders.add(newcomer.get());
             staying.add(newcomer.get());
             groupsHeld.add(newcomer.get().node());
@@ -140,7 +168,10 @@ public final class Regrouping {
         }
         Stream<Member> holding =
                 group.holders().stream().filter(other -> isSound(other, group)).map(other -> members.get(other.node()));
-        return Stream.concat(holding, outsiders(group))
+        Stream<Member> inOtherRacks = recruitableByRack.entrySet().stream()
+                .filter(other -> !other.getKey().equals(rack))
+                .flatMap(other -> other.getValue().stream());
+        return Stream.concat(holding, outsiders(group, inOtherRacks))
                 .anyMatch(other -> !other.rack().equals(rack) && fits(other.machine(), staying));
     }
 
@@ -148,26 +179,42 @@ public final class Regrouping {
         return members.get(holder.node()).rack();
     }
 
-    /** The nodes that could join the group. */
-    private Stream<Member> outsiders(CopyGroup group) {
-        return members.values().stream()
-                .filter(member -> member.takesWork() && alive.contains(member.id()))
-                .filter(member -> !group.nodes().contains(member.id()) && disks.hasRoom(member.id(), group));
+    /** Those of the nodes that could join the group. */
+    private Stream<Member> outsiders(CopyGroup group, Stream<Member> nodes) {
+        List<String> holding = group.nodes();
+        return nodes.filter(member -> member.takesWork() && alive.contains(member.id()))
+                .filter(member -> !holding.contains(member.id()) && disks.hasRoom(member.id(), group));
     }
 
     /**
-     * Chooses a new holder. It prefers another rack, then a new disk in a machine that the group already used, then the
-     * node with the fewest groups.
+     * Chooses a new holder. It prefers another rack, then the node that is joining the fewest groups, so that many share a
+     * repair, then a new disk in a machine that the group already used, then the node with the fewest groups.
      */
     private Optional<Holder> recruit(CopyGroup group, List<Holder> holders, List<Holder> staying) {
         List<String> racks = staying.stream().map(this::rackOf).toList();
-        return outsiders(group)
+        Set<String> chosen = newcomers.get(fullHolders(staying));
+        boolean enoughChosen = chosen.size() >= NEWCOMERS_MAX;
+        return outsiders(group, members.values().stream())
                 .filter(member -> fits(member.machine(), staying))
                 .min(comparing((Member member) -> racks.contains(member.rack()))
                         .thenComparing(member -> disks.isSick(member.id()))
+                        .thenComparing(member -> enoughChosen && !chosen.contains(member.id()))
+                        .thenComparing(member -> groupsJoined.count(member.id()))
                         .thenComparing(member -> fits(member.machine(), holders))
                         .thenComparing(member -> groupsHeld.count(member.id())))
                 .map(Holder::newcomer);
+    }
+
+    private void countJoining(Holder newcomer, List<Holder> staying) {
+        groupsJoined.add(newcomer.node());
+        newcomers.put(fullHolders(staying), newcomer.node());
+    }
+
+    private static Set<String> fullHolders(List<Holder> holders) {
+        return Set.copyOf(holders.stream()
+                .filter(holder -> !holder.joining())
+                .map(Holder::node)
+                .toList());
     }
 
     private static boolean fits(String machine, List<Holder> others) {

@@ -1,5 +1,6 @@
 package dev.weft.store.group;
 
+import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -7,6 +8,8 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.MembershipRules;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Finds the nodes whose disks may be about to go. While some files are only on disks that have been replaced, those disks
@@ -14,6 +17,8 @@ import java.util.Set;
  * was written to the nodes that stood in for them.
  */
 public final class StandIns {
+    private static final int NODES_PER_FIRST_DISK_MAX = 3;
+
     private record Displacers(List<Entry> members, Set<String> ids) {}
 
     private final ClusterNode cluster;
@@ -28,6 +33,30 @@ public final class StandIns {
         return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream().anyMatch(group -> missesADisk(group, snapshot))
                 ? displacers(snapshot)
                 : Set.of();
+    }
+
+    /**
+     * Tells on which nodes a file may depend alone: those among which one has replaced no disk. Where such nodes have become
+     * {@linkplain #areRare rare} any will do, unless a replaced disk is missed.
+     */
+    public Predicate<List<Member>> reliableIn(Snapshot snapshot) {
+        Set<String> displacers = displacers(snapshot);
+        Supplier<Boolean> anyWillDo = Suppliers.memoize(() -> {
+            List<String> up = Member.allIn(snapshot).stream()
+                    .filter(Member::takesWork)
+                    .map(Member::id)
+                    .filter(cluster.membership()::isAlive)
+                    .toList();
+            long onFirstDisks =
+                    up.stream().filter(node -> !displacers.contains(node)).count();
+            return areRare(onFirstDisks, up.size()) && in(snapshot).isEmpty();
+        });
+        return nodes -> !nodes.stream().map(Member::id).allMatch(displacers::contains) || anyWillDo.get();
+    }
+
+    /** Whether so few nodes have their first disks that they would get too many copies, if each group needed one. */
+    static boolean areRare(long onFirstDisks, int nodes) {
+        return onFirstDisks * NODES_PER_FIRST_DISK_MAX < nodes;
     }
 
     /** The ids of the members that have replaced a disk. Even one that nobody misses may be put back. */

@@ -1,5 +1,6 @@
 package dev.weft.store.maintenance;
 
+import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -9,6 +10,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
+import dev.weft.store.group.GroupSize;
 import dev.weft.store.group.Regrouping;
 import dev.weft.store.group.StandIns;
 import dev.weft.store.maintenance.SweepOrder.Report;
@@ -18,22 +20,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Starts and ends the moves of groups, retires groups that stay empty, and removes members that have drained. */
+/** Starts and ends the moves of groups, reopens those that have become small, retires those that stay empty, and removes members that have drained. */
 final class GroupMover {
     private static final Logger log = Logger.get(GroupMover.class);
     private static final int GRACE_PERIODS_BEFORE_RETIRING = 10;
+
+    private static final int CHANGES_PER_TRANSACTION = 32;
 
     private record Place(String node, int group) {}
 
     private final ClusterNode cluster;
     private final StandIns standIns;
+    private final GroupSize size;
+    private final Balancing balancing;
     private final StateTimers<String> silence;
     private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
 
-    GroupMover(ClusterNode cluster, Duration grace) {
+    GroupMover(ClusterNode cluster, Duration grace, GroupSize size) {
         this.cluster = cluster;
         this.standIns = new StandIns(cluster);
+        this.size = size;
+        this.balancing = new Balancing(cluster, standIns, size);
         this.silence = new StateTimers<>(cluster.clock(), grace);
         this.refusal = new StateTimers<>(cluster.clock(), grace);
         this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
@@ -51,18 +59,26 @@ final class GroupMover {
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
         var regrouping =
                 new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
+        List<CopyGroup> changed = new ArrayList<>();
+        List<CopyGroup> afterwards = new ArrayList<>();
         for (CopyGroup group : groups) {
             CopyGroup next = idle.contains(group.id()) || findings.onlyHoldsUpADrain(group)
                     ? retiring(group)
                     : regrouping.plan(withFinders(group, findings));
             // A moving group has taken no file since its entry was written.
             long changedAt = group.revisionIn(snapshot);
+            if (next.equals(group) && group.moving()) {
+                next = findings.canSettle(group, horizon, changedAt) ? group.settled() : group;
+            } else if (next.equals(group) && group.sealed() && findings.hasRoomAgain(group, size)) {
+                next = group.reopened();
+            }
+            afterwards.add(next);
             if (!next.equals(group)) {
-                change(snapshot, group, next);
-            } else if (group.moving() && findings.canSettle(group, horizon, changedAt)) {
-                change(snapshot, group, group.settled());
+                changed.add(next);
             }
         }
+        change(snapshot, changed);
+        change(snapshot, balancing.moves(snapshot, afterwards, findings));
         members.stream()
                 .filter(member -> CopyGroup.hasDrained(snapshot, member.id()))
                 // A gateway that runs stays a member, since it has a vote.
@@ -119,23 +135,42 @@ final class GroupMover {
                 group.holders().stream().map(holder -> holder.leaving(true)).toList());
     }
 
-    private void change(Snapshot snapshot, CopyGroup group, CopyGroup next) {
-        String key = CopyGroup.key(group.id());
-        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key);
-        // Do not count on a node that has since been removed or has begun to drain.
-        next.staying().forEach(holder -> transaction.requireUnchanged(Member.key(holder.node())));
-        if (next.holders().isEmpty()) {
-            transaction.delete(key);
-        } else {
-            transaction.put(key, next);
+    /** Records the groups, many at a time, since a lost rack changes thousands. One that conflicts holds up no other. */
+    private void change(Snapshot snapshot, List<CopyGroup> groups) {
+        for (List<CopyGroup> some : Lists.partition(groups, CHANGES_PER_TRANSACTION)) {
+            if (!commit(snapshot, some) && some.size() > 1) {
+                some.forEach(group -> commit(snapshot, List.of(group)));
+            }
         }
-        if (cluster.catalog().commit(transaction.build()).committed()) {
-            log.info(
-                    "Copy group %d %s %s",
-                    group.id(),
-                    next.moving() ? "is moving to" : "is now on",
-                    next.staying().map(Holder::machine).toList());
+    }
+
+    private boolean commit(Snapshot snapshot, List<CopyGroup> groups) {
+        Transaction.Builder transaction = Transaction.on(snapshot);
+        for (CopyGroup next : groups) {
+            String key = CopyGroup.key(next.id());
+            transaction.requireUnchanged(key);
+            // Do not count on a node that has since been removed or has begun to drain.
+            next.staying().forEach(holder -> transaction.requireUnchanged(Member.key(holder.node())));
+            if (next.holders().isEmpty()) {
+                transaction.delete(key);
+            } else {
+                transaction.put(key, next);
+            }
         }
+        if (!cluster.catalog().commit(transaction.build()).committed()) {
+            return false;
+        }
+        groups.stream()
+                .filter(next -> !CopyGroup.in(snapshot, next.id())
+                        .orElseThrow()
+                        .holders()
+                        .equals(next.holders()))
+                .forEach(next -> log.info(
+                        "Copy group %d %s %s",
+                        next.id(),
+                        next.moving() ? "is moving to" : "is now on",
+                        next.staying().map(Holder::machine).toList()));
+        return true;
     }
 
     /** Removes a drained member, after checking again: the drain may have been cancelled since the round began. */

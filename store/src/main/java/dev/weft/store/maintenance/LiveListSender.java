@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -46,26 +48,31 @@ final class LiveListSender {
     /** Sends the list and then makes a call with its stamp. The node is in step only if that call succeeds too. */
     <R> R sendThen(Member node, List<Integer> groups, LongFunction<R> call) {
         Sent earlier = lastRound.get(node.id());
-        boolean inStep = earlier != null && earlier.groups().equals(groups);
+        List<Integer> known = earlier == null ? List.of() : earlier.groups();
         List<FileRef> added = new ArrayList<>();
         List<FileRef> removed = new ArrayList<>();
+        Set<Integer> dropped = new TreeSet<>(known);
         for (int group : groups) {
+            boolean inStep = dropped.remove(group);
             added.addAll(inStep ? live.lastChange(group).added() : live.files(group));
             removed.addAll(inStep ? live.lastChange(group).removed() : List.of());
         }
-        long stamp = inStep ? earlier.stamp() : edit(node, SweepOrder.EMPTY_LIST, List.of(), List.of());
+        long stamp = earlier == null ? SweepOrder.EMPTY_LIST : earlier.stamp();
+        if (earlier == null || !dropped.isEmpty()) {
+            stamp = edit(node, stamp, List.copyOf(dropped), List.of(), List.of());
+        }
         for (List<FileRef> some : Iterables.partition(added, FILES_PER_CALL)) {
-            stamp = edit(node, stamp, some, List.of());
+            stamp = edit(node, stamp, List.of(), some, List.of());
         }
         for (List<FileRef> some : Iterables.partition(removed, FILES_PER_CALL)) {
-            stamp = edit(node, stamp, List.of(), some);
+            stamp = edit(node, stamp, List.of(), List.of(), some);
         }
         R answer = call.apply(stamp);
         thisRound.put(node.id(), new Sent(stamp, groups));
         return answer;
     }
 
-    private long edit(Member node, long fromStamp, List<FileRef> added, List<FileRef> removed) {
+    private long edit(Member node, long fromStamp, List<Integer> dropped, List<FileRef> added, List<FileRef> removed) {
         // The stamp is random, so that the lists of two leaders cannot be mistaken for each other.
         long toStamp = random.nextLong() | 1;
         var files = ByteBuffer.allocate(FileRefs.sizeOf(added) + FileRefs.sizeOf(removed));
@@ -74,7 +81,7 @@ final class LiveListSender {
         rpc.exchange(
                 node,
                 SweepOrder.EDIT,
-                new RpcMessage<>(new SweepOrder.Edit(fromStamp, toStamp), files.flip()),
+                new RpcMessage<>(new SweepOrder.Edit(fromStamp, toStamp, dropped), files.flip()),
                 TIMEOUT);
         return toStamp;
     }

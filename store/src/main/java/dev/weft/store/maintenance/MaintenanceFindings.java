@@ -1,15 +1,21 @@
 package dev.weft.store.maintenance;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
+import dev.weft.store.disk.FilesByGroup.Amount;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
+import dev.weft.store.group.GroupSize;
 import dev.weft.store.maintenance.SweepOrder.Holding;
 import dev.weft.store.maintenance.SweepOrder.Report;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,8 +25,47 @@ import java.util.stream.Stream;
  *
  * @param members the members by id
  * @param reports the reports by node id, from the nodes that answered
+ * @param reporters for each group, the nodes whose reports mention it
  */
-record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
+record MaintenanceFindings(
+        Map<String, Member> members,
+        Reachability live,
+        Map<String, Report> reports,
+        SetMultimap<Integer, String> reporters) {
+    MaintenanceFindings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
+        this(members, live, reports, reportersIn(reports));
+    }
+
+    private static SetMultimap<Integer, String> reportersIn(Map<String, Report> reports) {
+        var reporters = ImmutableSetMultimap.<Integer, String>builder();
+        reports.forEach((node, report) -> report.mentionedGroups().forEach(group -> reporters.put(group, node)));
+        return reporters.build();
+    }
+
+    /** Who must fetch files of the group, and from whom. A newcomer that has not reported on it yet lacks them all. */
+    Optional<RepairPace.Gap> gapIn(CopyGroup group) {
+        List<String> sources = new ArrayList<>();
+        List<String> fetchers = new ArrayList<>();
+        for (Holder holder : group.holders()) {
+            Report report = reports.get(holder.node());
+            if (report != null) {
+                Holding holding = report.of(group.id());
+                boolean lacks = holding.missing() > 0 || (holder.joining() && holding.held() == 0);
+                (lacks ? fetchers : sources).add(holder.node());
+            }
+        }
+        return fetchers.isEmpty() ? Optional.empty() : Optional.of(new RepairPace.Gap(group.id(), sources, fetchers));
+    }
+
+    /** Whether a sealed group has become small, by the measure of each of its holders. */
+    boolean hasRoomAgain(CopyGroup group, GroupSize size) {
+        return group.nodes().stream()
+                .map(reports::get)
+                .allMatch(report -> report != null
+                        && size.hasRoomAgain(
+                                report.of(group.id()).onDisk(), new Amount(report.files(), report.bytes())));
+    }
+
     /**
      * Whether the group's leavers may go: all who stay have a sound copy of every file that is alive or may yet be committed.
      *
@@ -126,11 +171,11 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
      */
     List<Member> finders(CopyGroup group) {
         boolean wantsKept = hasNoCompleteHolder(group);
-        return reports.entrySet().stream()
-                .filter(report -> report.getValue().of(group.id()).held() > 0
-                        || (wantsKept && report.getValue().kept().groups().contains(group.id())))
-                .filter(report -> !group.nodes().contains(report.getKey()))
-                .map(report -> members.get(report.getKey()))
+        return reporters.get(group.id()).stream()
+                .filter(node -> !group.nodes().contains(node))
+                .filter(node -> reports.get(node).of(group.id()).held() > 0
+                        || (wantsKept && reports.get(node).kept().groups().contains(group.id())))
+                .map(members::get)
                 .toList();
     }
 

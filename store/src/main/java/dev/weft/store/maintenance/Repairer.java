@@ -3,6 +3,8 @@ package dev.weft.store.maintenance;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -10,6 +12,7 @@ import dev.weft.store.StoreException.Reason;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.transfer.FileReader;
 import io.airlift.log.Logger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,11 +20,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** Fetches the copies that this node lacks, one at a time, and remembers what keeps it from doing so. */
+/**
+ * Fetches the copies that this node lacks, the rarest first and at its {@linkplain RepairPace pace}, and remembers what
+ * keeps it from doing so.
+ */
 public final class Repairer {
     private static final Logger log = Logger.get(Repairer.class);
 
@@ -31,11 +38,20 @@ public final class Repairer {
     /** Bounds how many files are found to be lost in each round, since each costs reads of the catalog. */
     private static final int NEW_LOSSES_MAX = 200;
 
+    /** A piece counts as at least this many bytes, since even a small file costs a call and two syncs. */
+    private static final int PIECE_BYTES_MIN = 32 << 10;
+
+    /** How far the fetching may run ahead of its pace before it waits. */
+    private static final Duration LEAD_MAX = Duration.ofMillis(100);
+
+    private record Assignment(List<FileRef> files, RepairPace.Share share) {}
+
+    private final Clock clock;
     private final LocalCopies copies;
     private final FileReader reader;
     private final BooleanSupplier diskInTrouble;
     private final RandomGenerator random;
-    private final AtomicReference<List<FileRef>> assignment = new AtomicReference<>();
+    private final AtomicReference<Assignment> assignment = new AtomicReference<>();
 
     /** The assigned files that were lost when they were last tried. */
     private final Set<FileRef> lost = ConcurrentHashMap.newKeySet();
@@ -44,7 +60,13 @@ public final class Repairer {
     private boolean failing;
     private Set<FileRef> lookedFor = Set.of();
 
-    public Repairer(LocalCopies copies, FileReader reader, BooleanSupplier diskInTrouble, RandomGenerator random) {
+    /** When the bytes that have been fetched are due, at the pace. */
+    private long dueAtNanos;
+
+    public Repairer(
+            LocalCopies copies, FileReader reader, BooleanSupplier diskInTrouble, Clock clock, RandomGenerator random) {
+        this.clock = clock;
+        this.dueAtNanos = clock.nanos();
         this.copies = copies;
         this.reader = reader;
         this.diskInTrouble = diskInTrouble;
@@ -53,16 +75,17 @@ public final class Repairer {
 
     /** Fetches the files that were last assigned, until that is done or a newer list takes its place. */
     public void work() {
-        List<FileRef> assigned = assignment.getAndSet(null);
+        Assignment assigned = assignment.getAndSet(null);
         if (assigned == null) {
             return;
         }
 
-        takeBackKept(assigned);
+        takeBackKept(assigned.files());
 
         // The order is fresh each time, so that files which cannot be had do not starve the others.
-        List<FileRef> files = new ArrayList<>(assigned);
+        List<FileRef> files = new ArrayList<>(assigned.files());
         Collections.shuffle(files, random);
+        files.sort(Comparator.comparingInt(file -> assigned.share().sourcesOf(file.group())));
         if (!lost.isEmpty()) {
             lost.retainAll(new HashSet<>(files));
             files.sort(Comparator.comparing(lost::contains));
@@ -76,7 +99,7 @@ public final class Repairer {
                 break;
             }
             try {
-                restored += obtain(file) ? 1 : 0;
+                restored += obtain(file, assigned.share()) ? 1 : 0;
                 lost.remove(file);
             } catch (StoreException e) {
                 refused |= e.reason() == Reason.DISK_FULL || e.reason() == Reason.DISK_FAILED;
@@ -92,8 +115,8 @@ public final class Repairer {
         }
     }
 
-    void assign(List<FileRef> files) {
-        assignment.set(files);
+    void assign(List<FileRef> files, RepairPace.Share share) {
+        assignment.set(new Assignment(files, share));
     }
 
     boolean isLost(FileRef file) {
@@ -119,7 +142,7 @@ public final class Repairer {
     }
 
     /** Returns whether there was anything to do. */
-    private boolean obtain(FileRef file) {
+    private boolean obtain(FileRef file, RepairPace.Share share) {
         if (copies.has(file)) {
             return false;
         }
@@ -127,9 +150,29 @@ public final class Repairer {
             if (copies.freeBytes() - file.size() < DiskReserve.BYTES) {
                 throw new StoreException(Reason.DISK_FULL, "This node has no room for file " + file);
             }
-            reader.restore(file);
+            reader.restore(file, bytes -> {
+                if (!share.isDownToLastCopies(file.group())) {
+                    keepPace(bytes, share.bytesPerSecond());
+                }
+            });
         }
         return true;
+    }
+
+    private void keepPace(int bytes, long bytesPerSecond) {
+        long now = clock.nanos();
+        long lead = Math.max(0, dueAtNanos - now)
+                + TimeUnit.SECONDS.toNanos(Math.max(bytes, PIECE_BYTES_MIN)) / bytesPerSecond;
+        dueAtNanos = now + lead;
+        if (lead > LEAD_MAX.toNanos()) {
+            try {
+                // Some of the lead is left for fetching the next piece.
+                clock.sleep(Duration.ofNanos(lead).minus(LEAD_MAX.dividedBy(2)));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new ClusterException("Interrupted while restoring a copy", e);
+            }
+        }
     }
 
     /** Returns whether the failure is the first to show that the file is lost. */

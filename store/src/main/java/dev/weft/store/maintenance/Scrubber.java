@@ -24,7 +24,7 @@ public final class Scrubber {
     public static final Duration PAUSE = Duration.ofSeconds(1);
 
     private static final long PATROL_BYTES_PER_STEP_MIN = 2 << 20;
-    private static final long AUDIT_BYTES_PER_STEP = 256 << 20;
+    private static final long HURRIED_BYTES_PER_STEP = 256 << 20;
     private static final int BYTES_PER_READ = 256 << 10;
 
     /** Each read counts as at least this many bytes, since opening even a small file has a cost. */
@@ -37,30 +37,34 @@ public final class Scrubber {
     record Audit(int group, long revision) {}
 
     private final LocalCopies copies;
+    private final long auditBytesPerStep;
     private final Clock clock;
     private final RandomGenerator random;
     private final ByteBuffer buffer = ByteBuffer.allocate(BYTES_PER_READ);
     private final Map<Audit, Pass> audits = new ConcurrentHashMap<>();
-    private Pass patrol = new Pass(List.of());
+    private Pass patrol;
     private Deadline nextPatrol;
 
     /**
-     * Whether the patrol runs as fast as an audit. It does so after a loss, since a disk that has spoiled one copy has
+     * Whether the patrol runs fast. It does so after a loss, since a disk that has spoiled one copy has
      * probably spoiled others.
      */
     private boolean hurried;
 
     private long lossesSeen;
 
-    public Scrubber(LocalCopies copies, Clock clock, RandomGenerator random) {
+    public Scrubber(LocalCopies copies, int cores, Clock clock, RandomGenerator random) {
+        // Two holders each send half of a group that is being repaired, and each reads all of it meanwhile.
+        this.auditBytesPerStep = 2 * RepairPace.allowanceFor(cores) * PAUSE.toSeconds();
         this.copies = copies;
         this.clock = clock;
         this.random = random;
+        this.patrol = new Pass(List.of(), List.of());
         this.nextPatrol = Deadline.after(Duration.ZERO, clock);
     }
 
     public void step() {
-        long budget = AUDIT_BYTES_PER_STEP;
+        long budget = auditBytesPerStep;
         for (Pass audit : audits.values()) {
             budget = audit.advance(budget);
         }
@@ -70,8 +74,9 @@ public final class Scrubber {
         } else if (patrol.done && nextPatrol.passed()) {
             beginPatrol();
         }
-        long pace = Math.max(PATROL_BYTES_PER_STEP_MIN, patrol.bytes / PATROL_LENGTH_MAX.dividedBy(PAUSE));
-        patrol.advance(hurried ? Math.max(pace, budget) : pace);
+        long pace = Math.max(
+                PATROL_BYTES_PER_STEP_MIN, copies.good().amount().bytes() / PATROL_LENGTH_MAX.dividedBy(PAUSE));
+        patrol.advance(hurried ? Math.max(pace, HURRIED_BYTES_PER_STEP) : pace);
         if (hurried && patrol.done) {
             hurried = false;
             lossesSeen = copies.losses();
@@ -80,10 +85,10 @@ public final class Scrubber {
 
     private void beginPatrol() {
         nextPatrol = Deadline.after(PATROL_INTERVAL_MIN, clock);
-        List<FileRef> files = new ArrayList<>(copies.good());
+        List<Integer> groups = new ArrayList<>(copies.good().groups());
         // Without the shuffle, a node that restarts often would never reach its last files.
-        Collections.shuffle(files, random);
-        patrol = new Pass(files);
+        Collections.shuffle(groups, random);
+        patrol = new Pass(List.of(), groups);
     }
 
     /**
@@ -99,27 +104,33 @@ public final class Scrubber {
     }
 
     private Pass begin(Audit audit) {
-        return new Pass(copies.good().stream()
-                .filter(file -> file.group() == audit.group())
-                .toList());
+        return new Pass(copies.good().in(audit.group()), List.of());
     }
 
-    /** One reading of some files, from the first byte to the last. */
+    /** One reading of some files, and then of those that some groups have when it comes to them. */
     private final class Pass {
         private final List<FileRef> left;
-        private final long bytes;
+        private final List<Integer> groupsLeft;
         private long position;
         private volatile boolean done;
 
-        Pass(List<FileRef> files) {
+        Pass(List<FileRef> files, List<Integer> groups) {
             left = new ArrayList<>(files);
-            bytes = files.stream().mapToLong(FileRef::size).sum();
-            done = files.isEmpty();
+            groupsLeft = new ArrayList<>(groups);
+            done = !hasMore();
+        }
+
+        private boolean hasMore() {
+            while (left.isEmpty() && !groupsLeft.isEmpty()) {
+                left.addAll(copies.good().in(groupsLeft.removeLast()));
+                Collections.shuffle(left, random);
+            }
+            return !left.isEmpty();
         }
 
         /** Reads on for up to a budget of bytes, and returns what is left of the budget. */
         long advance(long budget) {
-            while (budget > 0 && !left.isEmpty()) {
+            while (budget > 0 && hasMore()) {
                 FileRef file = left.getLast();
                 int length = (int) Math.min(BYTES_PER_READ, file.size() - position);
                 boolean good = copies.read(file, position, buffer.clear().limit(length));
@@ -130,7 +141,7 @@ public final class Scrubber {
                     position = 0;
                 }
             }
-            done = left.isEmpty();
+            done = !hasMore();
             return budget;
         }
     }

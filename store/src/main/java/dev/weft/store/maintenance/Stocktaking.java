@@ -2,6 +2,7 @@ package dev.weft.store.maintenance;
 
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -13,6 +14,7 @@ import dev.weft.store.maintenance.SweepOrder.Holding;
 import dev.weft.store.maintenance.SweepOrder.Report;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -41,6 +43,10 @@ final class Stocktaking {
                 .map(id -> new CopyGroup(id, COPIES_OF_UNKNOWN_GROUP, List.of()));
         List<StoreStatus.Group> summaries =
                 Stream.concat(groups.stream(), unknown).map(this::summarize).toList();
+        Set<Integer> onlyMoving = summaries.stream()
+                .filter(group -> group.missingCopies() == 0 && !group.joining().isEmpty())
+                .map(StoreStatus.Group::id)
+                .collect(toSet());
         return new StoreStatus(
                 summaries.stream().mapToLong(StoreStatus.Group::files).sum(),
                 summaries.stream().mapToLong(StoreStatus.Group::bytes).sum(),
@@ -48,7 +54,7 @@ final class Stocktaking {
                 summaries.stream().mapToLong(StoreStatus.Group::lostFiles).sum(),
                 summaries,
                 findings.reports().entrySet().stream()
-                        .map(report -> summarize(report.getKey(), report.getValue()))
+                        .map(report -> summarize(report.getKey(), report.getValue(), onlyMoving))
                         .toList());
     }
 
@@ -59,11 +65,11 @@ final class Stocktaking {
                 0,
                 Math.min(group.copies(), machines)
                         - staying.stream().map(Holder::machine).distinct().count());
-        long missing = staying.stream()
-                .map(holder -> findings.reports().get(holder.node()))
-                .mapToLong(
-                        report -> report == null ? files : report.of(group.id()).missing())
-                .sum();
+        long missing = missingOn(staying.stream(), group);
+        if (group.balancing()) {
+            // Nothing is missing while those who had the group before the move still have it.
+            missing = Math.min(missing, missingOn(group.holders().stream().filter(holder -> !holder.joining()), group));
+        }
         long lost = isOrphan(group)
                 ? files
                 : findings.holdings(group).mapToLong(Holding::lost).max().orElse(0);
@@ -80,6 +86,14 @@ final class Stocktaking {
                 missing + vacancies * files,
                 lost,
                 obstacle(group, vacancies * files > 0));
+    }
+
+    private long missingOn(Stream<Holder> holders, CopyGroup group) {
+        long files = findings.live().files(group.id()).size();
+        return holders.map(holder -> findings.reports().get(holder.node()))
+                .mapToLong(
+                        report -> report == null ? files : report.of(group.id()).missing())
+                .sum();
     }
 
     /** What keeps the group's repair or move from ending by itself, if anything does. */
@@ -175,9 +189,12 @@ final class Stocktaking {
         return machines.isEmpty() ? Optional.empty() : Optional.of(format.formatted(machines));
     }
 
-    private static StoreStatus.Node summarize(String node, Report report) {
-        long missing =
-                report.groups().values().stream().mapToLong(Holding::missing).sum();
+    private static StoreStatus.Node summarize(String node, Report report, Set<Integer> onlyMoving) {
+        long missing = report.groups().keySet().stream()
+                .filter(group -> !onlyMoving.contains(group))
+                .map(report::of)
+                .mapToLong(Holding::missing)
+                .sum();
         return new StoreStatus.Node(
                 node,
                 report.files(),

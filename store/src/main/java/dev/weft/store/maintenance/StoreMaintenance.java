@@ -17,6 +17,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.GroupSize;
 import dev.weft.store.maintenance.Scrubber.Audit;
 import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -77,6 +79,7 @@ public final class StoreMaintenance {
             Executor executor,
             Function<FileRef, Manifest> manifests,
             Duration grace,
+            GroupSize size,
             RandomGenerator random) {
         this.cluster = cluster;
         this.executor = executor;
@@ -84,7 +87,7 @@ public final class StoreMaintenance {
         this.census = new LeaseCensus(cluster, executor, grace);
         this.laggingGateways = new LaggingGateways(cluster, executor, grace);
         this.lists = new LiveListSender(cluster.rpc(), live, random);
-        this.mover = new GroupMover(cluster, grace);
+        this.mover = new GroupMover(cluster, grace, size);
     }
 
     public StoreStatus round() {
@@ -173,6 +176,11 @@ public final class StoreMaintenance {
                 .filter(member -> cluster.membership().isAlive(member.id()))
                 .toList();
         SetMultimap<String, Audit> audits = auditsByNode(snapshot, groups);
+        var pace = new RepairPace(
+                lastFindings.members(),
+                groups.stream()
+                        .flatMap(group -> lastFindings.gapIn(group).stream())
+                        .toList());
         return FanOut.ask(
                 nodes,
                 Member::id,
@@ -181,8 +189,8 @@ public final class StoreMaintenance {
                         groupsByNode.get(node.id()),
                         groupsRevision,
                         horizon,
-                        doubtedGroups(horizon, node),
-                        audits.get(node.id())),
+                        audits.get(node.id()),
+                        pace.of(node.id())),
                 executor);
     }
 
@@ -198,13 +206,18 @@ public final class StoreMaintenance {
     }
 
     /**
-     * The groups of which a node must keep its copies although it is not in them. It may have the only sound ones,
+     * The groups of which a node may give up its copies although it is not in them. It may have the only sound ones,
      * because it was away for long, or a recovery has lost a move. It may let them go if the last round found the group
-     * whole, provided that it took part in that round and so had the holders audited.
+     * whole, provided that it reported them in that round and so had the holders audited.
      */
-    private Set<Integer> doubtedGroups(CollectionHorizon horizon, Member node) {
-        boolean judged = horizon.upholds(lastHorizon) && lastFindings.reports().containsKey(node.id());
-        return Sets.difference(live.groups(), judged ? wholeGroups : Set.of());
+    private Set<Integer> dispensableGroups(CollectionHorizon horizon, Member node) {
+        Report report = lastFindings.reports().get(node.id());
+        Set<Integer> whole = horizon.upholds(lastHorizon) ? wholeGroups : Set.of();
+        return report == null
+                ? Set.of()
+                : Sets.filter(
+                        report.mentionedGroups(),
+                        group -> whole.contains(group) || !live.groups().contains(group));
     }
 
     private Report sweep(
@@ -212,10 +225,10 @@ public final class StoreMaintenance {
             List<CopyGroup> groups,
             long groupsRevision,
             CollectionHorizon horizon,
-            Set<Integer> doubted,
-            Set<Audit> audits) {
-        Set<Integer> doubtedElsewhere =
-                Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
+            Set<Audit> audits,
+            RepairPace.Share pace) {
+        Set<Integer> cleared = new TreeSet<>(dispensableGroups(horizon, node));
+        cleared.addAll(ids(groups));
         List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
         List<FileRef> unlisted = moving.stream()
                 .flatMap(group -> lastFindings.unlisted(group).stream())
@@ -227,9 +240,10 @@ public final class StoreMaintenance {
                     groupsRevision,
                     ids(moving),
                     unlisted,
-                    doubtedElsewhere,
+                    cleared,
                     audits,
-                    lastFindings.neighbours(node));
+                    lastFindings.neighbours(node),
+                    pace);
             return cluster.rpc().call(node, SweepOrder.RUN, sweepOrder, SWEEP_TIMEOUT);
         });
     }

@@ -1,16 +1,14 @@
 package dev.weft.store.maintenance;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
+import dev.weft.store.disk.FilesByGroup;
+import dev.weft.store.disk.FilesByGroup.Amount;
 import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.group.CopyGroup;
@@ -23,11 +21,14 @@ import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileRefs;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Compares this node's disk with the leader's list of the live files in the node's groups. It deletes garbage, and has
@@ -39,6 +40,9 @@ public final class Sweeper {
     /** The stamp of a list whose editing failed. It matches no order, since the stamps of real lists are odd. */
     private static final long BROKEN_LIST = 2;
 
+    /** The states of one group's list and of its good copies. */
+    private record Versions(long listed, long good) {}
+
     private final String self;
     private final LocalCopies copies;
     private final GroupView view;
@@ -47,7 +51,11 @@ public final class Sweeper {
     private final Scrubber scrubber;
     private final Neighbours neighbours;
 
-    private Set<FileRef> listed = new HashSet<>();
+    private final FilesByGroup listed = new FilesByGroup();
+
+    /** The groups whose good copies were last found to be just the listed files. A sweep passes over them until either changes. */
+    private final Map<Integer, Versions> matched = new HashMap<>();
+
     private long listStamp = SweepOrder.EMPTY_LIST;
     private long sweptRevision;
 
@@ -77,13 +85,13 @@ public final class Sweeper {
     }
 
     private synchronized void edit(Edit edit, ByteBuffer files) {
-        if (edit.fromStamp() == SweepOrder.EMPTY_LIST) {
-            listed = new HashSet<>();
-        } else {
+        if (edit.fromStamp() != SweepOrder.EMPTY_LIST) {
             requireList(edit.fromStamp());
         }
         // If this fails half way, no order may go with what is left.
         listStamp = BROKEN_LIST;
+        (edit.fromStamp() == SweepOrder.EMPTY_LIST ? listed.groups() : edit.droppedGroups())
+                .forEach(listed::removeGroup);
         listed.addAll(FileRefs.read(files));
         FileRefs.read(files).forEach(listed::remove);
         listStamp = edit.toStamp();
@@ -102,22 +110,29 @@ public final class Sweeper {
             deleteGarbage(sweepOrder);
             // Audits come first, so that any damage which a finished audit has found shows as missing below.
             Set<Integer> audited = scrubber.audit(sweepOrder.audits());
-            List<FileRef> missing =
-                    listed.stream().filter(file -> !copies.has(file)).toList();
+            List<FileRef> missing = new ArrayList<>();
+            Map<Integer, Holding> holdings = new TreeMap<>();
+            for (int group : groupsHere()) {
+                holdings.put(group, holding(group, sweepOrder, missing));
+            }
+            matched.keySet().retainAll(holdings.keySet());
             List<FileRef> toFetch = new ArrayList<>(missing);
             sweepOrder.unlisted().stream()
                     .filter(file -> !isGarbage(file, sweepOrder))
                     .forEach(toFetch::add);
-            repairer.assign(toFetch);
+            repairer.assign(toFetch, sweepOrder.pace());
             expire(sweepOrder, missing);
             neighbours.update(sweepOrder.neighbours());
-            return report(sweepOrder, missing, audited);
+            return report(holdings, audited);
         }
     }
 
     private void deleteGarbage(SweepOrder sweepOrder) {
         int deleted = 0;
-        for (FileRef file : Iterables.concat(copies.good(), copies.damaged())) {
+        Iterable<FileRef> unmatched = FluentIterable.from(copies.good().groups())
+                .filter(group -> !versionsOf(group).equals(matched.get(group)))
+                .transformAndConcat(copies.good()::in);
+        for (FileRef file : Iterables.concat(unmatched, copies.damaged())) {
             if (isGarbage(file, sweepOrder) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
                 if (file.id().isKept() || hasLeft(file.group())) {
                     copies.retire(file);
@@ -138,51 +153,63 @@ public final class Sweeper {
     /** Kept copies expire only here, where it is known which of them may be wanted: not while there is no catalog, say. */
     private void expire(SweepOrder sweepOrder, List<FileRef> missing) {
         if (sweepOrder.horizon().uncertainUpTo() == 0) {
-            Set<Integer> spared = new HashSet<>(sweepOrder.doubtedGroups());
+            Set<Integer> spared = new HashSet<>(Sets.difference(copies.kept().groups(), sweepOrder.clearedGroups()));
             missing.forEach(file -> spared.add(file.group()));
             copies.kept().expire(spared, DELETIONS_PER_SWEEP_MAX);
         }
     }
 
     private boolean isGarbage(FileRef file, SweepOrder sweepOrder) {
-        boolean mayBeLastCopy = sweepOrder.doubtedGroups().contains(file.group());
+        boolean mayBeLastCopy = !sweepOrder.clearedGroups().contains(file.group());
         return sweepOrder.horizon().covers(file) && !listed.contains(file) && !mayBeLastCopy;
     }
 
-    private Report report(SweepOrder sweepOrder, List<FileRef> missingFiles, Set<Integer> audited) {
-        Multiset<Integer> missing = HashMultiset.create();
-        missingFiles.forEach(file -> missing.add(file.group()));
-        ListMultimap<Integer, FileRef> lost =
-                Multimaps.index(Iterables.filter(missingFiles, repairer::isLost), FileRef::group);
-        Multiset<Integer> held = HashMultiset.create();
-        ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
-        long files = 0;
-        long bytes = 0;
-        for (FileRef file : copies.good()) {
-            files++;
-            bytes += file.size();
-            if (!isGarbage(file, sweepOrder)) {
-                held.add(file.group());
-                if (sweepOrder.movingGroups().contains(file.group()) && !listed.contains(file)) {
-                    unlisted.put(file.group(), file);
-                }
-            }
+    private Set<Integer> groupsHere() {
+        Set<Integer> groups =
+                new TreeSet<>(Sets.union(listed.groups(), copies.good().groups()));
+        copies.damaged().forEach(file -> groups.add(file.group()));
+        return groups;
+    }
+
+    private Versions versionsOf(int group) {
+        return new Versions(listed.versionOf(group), copies.good().versionOf(group));
+    }
+
+    /** Compares one group's copies with its list, and adds those that it lacks to all that are missing. */
+    private Holding holding(int group, SweepOrder sweepOrder, List<FileRef> allMissing) {
+        // The versions are taken first, so that a change during the comparison has the group compared again.
+        Versions versions = versionsOf(group);
+        Amount onDisk = copies.good().amountIn(group);
+        if (versions.equals(matched.get(group))) {
+            return new Holding(onDisk, listed.amountIn(group).files(), 0, 0, Optional.empty(), List.of());
         }
-        Map<Integer, Holding> groups = new TreeMap<>();
-        for (int group : Sets.union(held.elementSet(), missing.elementSet())) {
-            groups.put(
-                    group,
-                    new Holding(
-                            held.count(group),
-                            missing.count(group),
-                            lost.get(group).size(),
-                            lost.get(group).stream().findFirst(),
-                            unlisted.get(group)));
+        List<FileRef> good = copies.good().in(group);
+        List<FileRef> surplus =
+                good.stream().filter(file -> !listed.contains(file)).toList();
+        List<FileRef> unlisted =
+                surplus.stream().filter(file -> !isGarbage(file, sweepOrder)).toList();
+        List<FileRef> missing =
+                listed.in(group).stream().filter(file -> !copies.has(file)).toList();
+        List<FileRef> lost = missing.stream().filter(repairer::isLost).toList();
+        if (surplus.isEmpty() && missing.isEmpty() && versions.equals(versionsOf(group))) {
+            matched.put(group, versions);
         }
+        allMissing.addAll(missing);
+        return new Holding(
+                onDisk,
+                good.size() - surplus.size() + unlisted.size(),
+                missing.size(),
+                lost.size(),
+                lost.stream().findFirst(),
+                sweepOrder.movingGroups().contains(group) ? unlisted : List.of());
+    }
+
+    private Report report(Map<Integer, Holding> groups, Set<Integer> audited) {
+        Amount all = copies.good().amount();
         KeptCopies unneeded = copies.kept();
         return new Report(
-                files,
-                bytes,
+                all.files(),
+                all.bytes(),
                 copies.freeBytes(),
                 repairer.roomBytes(),
                 groups,

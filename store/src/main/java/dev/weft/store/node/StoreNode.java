@@ -25,6 +25,7 @@ import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.disk.MemoryDrafts;
 import dev.weft.store.disk.VerifiedInput;
+import dev.weft.store.group.GroupSize;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.lease.LapsedReaders;
 import dev.weft.store.lease.OpenLeases;
@@ -87,12 +88,17 @@ public final class StoreNode implements Store {
 
     /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
     public StoreNode(ClusterNode cluster, KeptCopies kept, Executor executor, RandomGenerator random) {
-        this(cluster, kept, executor, Runnable::run, random);
+        this(cluster, kept, executor, Runnable::run, GroupSize.USUAL, random);
     }
 
     /** @param diskThreads read this node's copies, so that a caller can turn to another copy meanwhile */
     public StoreNode(
-            ClusterNode cluster, KeptCopies kept, Executor executor, Executor diskThreads, RandomGenerator random) {
+            ClusterNode cluster,
+            KeptCopies kept,
+            Executor executor,
+            Executor diskThreads,
+            GroupSize size,
+            RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
         var view = new GroupView(cluster.catalog());
@@ -101,7 +107,7 @@ public final class StoreNode implements Store {
                 new MemoryDrafts(Heap.BYTES / 32), cluster.self().machine());
         leases = new OpenLeases(cluster);
         pins = new SnapshotPins(cluster, leases);
-        copyReceiver = new CopyReceiver(cluster, copies, view);
+        copyReceiver = new CopyReceiver(cluster, copies, view, size);
         replicator = new Replicator(cluster, executor, view, copyReceiver);
         reader = new FileReader(cluster, copies, view, executor, diskThreads);
         locator = new CopyLocator(cluster, executor, copies, view);
@@ -109,9 +115,9 @@ public final class StoreNode implements Store {
         maintenanceLeadership = new MaintenanceLeadership(
                 cluster,
                 new LapsedReaders(cluster, executor, leases, pins),
-                () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, random));
-        var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), random);
-        var scrubber = new Scrubber(copies, cluster.clock(), random);
+                () -> new StoreMaintenance(cluster, executor, this::readForMaintenance, GRACE, size, random));
+        var repairer = new Repairer(copies, reader, () -> cluster.diskTrouble().isPresent(), cluster.clock(), random);
+        var scrubber = new Scrubber(copies, cluster.self().cores(), cluster.clock(), random);
         var neighbours = new Neighbours(cluster, kept);
         neighboursYielding = kept.room().add(neighbours);
         new Sweeper(cluster.self().id(), copies, view, copyReceiver, repairer, scrubber, neighbours)
@@ -147,7 +153,8 @@ public final class StoreNode implements Store {
     }
 
     public static Store start(ClusterNode cluster, StoreFolder folder) {
-        var node = new StoreNode(cluster, folder.kept(), Thread::startVirtualThread, diskThreads(), new SecureRandom());
+        var node = new StoreNode(
+                cluster, folder.kept(), Thread::startVirtualThread, diskThreads(), GroupSize.USUAL, new SecureRandom());
         node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
         return node;
     }

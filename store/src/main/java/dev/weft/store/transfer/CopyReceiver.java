@@ -8,6 +8,7 @@ import dev.weft.store.StoreException;
 import dev.weft.store.disk.DraftCopy;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.GroupSize;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.transfer.FileCalls.Piece;
 import dev.weft.store.transfer.FileCalls.Receipt;
@@ -30,15 +31,17 @@ public final class CopyReceiver implements AutoCloseable {
     private final ClusterNode cluster;
     private final LocalCopies copies;
     private final GroupView view;
+    private final GroupSize size;
     private final ReadWriteLock admissions = new ReentrantReadWriteLock();
 
     /** Copies that wait for their next piece. Whoever removes one from the map owns its draft. */
     private final Map<ArrivalId, Arrival> waiting = new ConcurrentHashMap<>();
 
-    public CopyReceiver(ClusterNode cluster, LocalCopies copies, GroupView view) {
+    public CopyReceiver(ClusterNode cluster, LocalCopies copies, GroupView view, GroupSize size) {
         this.cluster = cluster;
         this.copies = copies;
         this.view = view;
+        this.size = size;
         cluster.rpc().handleWithBytes(FileCalls.APPEND, piece -> RpcMessage.of(receive(piece.value(), piece.data())));
     }
 
@@ -71,19 +74,20 @@ public final class CopyReceiver implements AutoCloseable {
     }
 
     /** Installs a synced draft, unless its group has changed since the revision. */
-    boolean admit(DraftCopy draft, FileRef file, long groupRevision) {
+    Receipt admit(DraftCopy draft, FileRef file, long groupRevision) {
         // Maintenance counts on a group that is moving, or that a recovery has lost, taking no file of a later lease.
         view.atLeast(Math.max(groupRevision, file.id().lease()));
         admissions.readLock().lock();
         try {
-            boolean unchanged = view.current()
-                    .get(CopyGroup.key(file.group()))
-                    .filter(entry -> entry.revision() == groupRevision)
-                    .isPresent();
-            if (unchanged) {
-                draft.install(file);
+            if (!CopyGroup.admits(view.current(), file.group(), groupRevision)) {
+                return Receipt.GROUP_CHANGED;
             }
-            return unchanged;
+            draft.install(file);
+            return new Receipt(
+                    Verdict.TAKEN,
+                    "",
+                    size.isFull(
+                            copies.good().amountIn(file.group()), copies.good().amount()));
         } finally {
             admissions.readLock().unlock();
         }
@@ -109,7 +113,7 @@ public final class CopyReceiver implements AutoCloseable {
                 return failure("received a damaged file");
             }
             draft.sync();
-            return admit(draft, file, piece.groupRevision()) ? Receipt.TAKEN : Receipt.GROUP_CHANGED;
+            return admit(draft, file, piece.groupRevision());
         } catch (StoreException e) {
             boolean full = e.reason() == StoreException.Reason.DISK_FULL;
             return new Receipt(full ? Verdict.DISK_FULL : Verdict.FAILED, e.getMessage());

@@ -27,10 +27,15 @@ final class FileCalls {
      * The answer to a piece.
      *
      * @param problem one line on why the piece was refused, or empty if it was taken
+     * @param filledGroup the file was taken, and its group should now be sealed
      */
-    record Receipt(Verdict verdict, String problem) {
+    record Receipt(Verdict verdict, String problem, boolean filledGroup) {
         static final Receipt TAKEN = new Receipt(Verdict.TAKEN, "");
         static final Receipt GROUP_CHANGED = new Receipt(Verdict.GROUP_CHANGED, "its copy group keeps changing");
+
+        Receipt(Verdict verdict, String problem) {
+            this(verdict, problem, false);
+        }
     }
 
     enum Verdict {

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** Reads from this node's copy if it is good and in time, and otherwise from whichever holder answers first. */
@@ -138,14 +139,19 @@ public final class FileReader {
         }
     }
 
-    /** Makes this node a new copy, from whatever good pieces the holders have between them. */
-    public void restore(FileRef file) {
+    /**
+     * Makes this node a new copy, from whatever good pieces the holders have between them.
+     *
+     * @param afterPiece is told the bytes of each piece, and may wait
+     */
+    public void restore(FileRef file, IntConsumer afterPiece) {
         try (DraftCopy draftCopy = copies.draft(file.id())) {
             var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, file.size()));
             while (draftCopy.size() < file.size()) {
                 read(file, draftCopy.size(), piece.clear().limit((int)
                         Math.min(PIECE_BYTES, file.size() - draftCopy.size())));
                 draftCopy.write(piece.flip());
+                afterPiece.accept(piece.limit());
             }
             if (draftCopy.seal() != file.checksum()) {
                 throw new StoreException(StoreException.Reason.LOST, "File " + file + " fails its checksum");

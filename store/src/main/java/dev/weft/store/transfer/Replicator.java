@@ -122,6 +122,7 @@ public final class Replicator {
                     .map(peer -> new CopyUpload(cluster, executor, peer, draftCopy, first))
                     .toList();
             boolean keepsCopy = uploads.size() < choice.members().size();
+            boolean filledGroup = false;
             try {
                 if (keepsCopy && !synced) {
                     draftCopy.sync();
@@ -132,13 +133,19 @@ public final class Replicator {
                     if (receipt.verdict() != Verdict.TAKEN) {
                         return learnFrom(receipt, upload.peer());
                     }
+                    filledGroup |= receipt.filledGroup();
                 }
             } finally {
                 uploads.forEach(CopyUpload::cancel);
             }
-            return !keepsCopy
-                    || copyReceiver.admit(draftCopy, file, choice.revision())
-                    || learnFrom(Receipt.GROUP_CHANGED, cluster.self());
+            Receipt own = keepsCopy ? copyReceiver.admit(draftCopy, file, choice.revision()) : Receipt.TAKEN;
+            if (own.verdict() != Verdict.TAKEN) {
+                return learnFrom(own, cluster.self());
+            }
+            if (filledGroup || own.filledGroup()) {
+                chooser.seal(choice);
+            }
+            return true;
         }
 
         /** Records why a node refused the file. It always returns false, which stands for the failed attempt. */

@@ -6,6 +6,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.store.group.GroupSize;
 import dev.weft.testkit.MemoryCluster;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,6 @@ final class GroupMoverTest {
     private void actOn(Snapshot snapshot) {
         var horizon = new CollectionHorizon(snapshot.revision(), Set.of(), 0);
         var findings = new MaintenanceFindings(Map.of(), new Reachability(), Map.of());
-        new GroupMover(gateway, Duration.ofMinutes(1)).act(snapshot, List.of(), horizon, findings);
+        new GroupMover(gateway, Duration.ofMinutes(1), GroupSize.USUAL).act(snapshot, List.of(), horizon, findings);
     }
 }

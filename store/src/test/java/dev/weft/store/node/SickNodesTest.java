@@ -10,6 +10,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.StoredFile;
 import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.disk.KeptCopies;
+import dev.weft.store.group.GroupSize;
 import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -122,7 +123,8 @@ final class SickNodesTest {
         for (int index = 0; index < count; index++) {
             var disk = new FaultyDisk(new DirectoryDisk(directory.resolve("node-" + stores.size())));
             disks.add(disk);
-            stores.add(new StoreNode(cluster.addNode(), KeptCopies.none(disk), threads, threads, new Random(1)));
+            stores.add(new StoreNode(
+                    cluster.addNode(), KeptCopies.none(disk), threads, threads, GroupSize.USUAL, new Random(1)));
         }
     }
 

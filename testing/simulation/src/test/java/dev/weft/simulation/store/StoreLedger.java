@@ -1,7 +1,7 @@
 package dev.weft.simulation.store;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.simulation.store.StoreWorld.Node;
@@ -30,8 +30,11 @@ final class StoreLedger {
     /** @param leaseKeys those of the holder's leases that stood for its pins when it took this one */
     record Pinned(Snapshot snapshot, StoreProcess holder, List<String> leaseKeys) {}
 
-    /** For each file, the nodes whose copies were destroyed while a leaver still had one. No check can rule that out. */
-    private final SetMultimap<FileRef, String> struckDuringAMove = HashMultimap.create();
+    /**
+     * For each file, the holders whose sound copies were destroyed while a leaver still had one, with the revision at which
+     * that move began. The holders may have checked their copies by then, and no check can rule out what comes after it.
+     */
+    private final Table<FileRef, String, Long> struckDuringAMove = HashBasedTable.create();
 
     /** The files that may have only kept copies, each with the time until which even a holder may put its copy aside. */
     private final Map<FileRef, Long> awaitingKeptCopy = new HashMap<>();
@@ -85,15 +88,27 @@ final class StoreLedger {
         owed().stream()
                 .filter(hit)
                 .filter(file -> holders(file).stream().anyMatch(CopyGroup.Holder::leaving))
-                .forEach(file -> struckDuringAMove.put(file, node.member.id()));
+                .filter(file -> safeCopies(file).contains(node))
+                .forEach(file -> struckDuringAMove.put(file, node.member.id(), lastChangeOfGroup(file)));
     }
 
-    /** A strike excuses nothing once the move has ended and every holder has the file again. */
-    void forgetRepairedStrikes() {
-        struckDuringAMove
-                .keySet()
-                .removeIf(file -> holders(file).stream().noneMatch(CopyGroup.Holder::leaving)
-                        && safeCopies(file).size() == holders(file).size());
+    private long lastChangeOfGroup(FileRef file) {
+        return world.truth().get(CopyGroup.key(file.group())).orElseThrow().revision();
+    }
+
+    /**
+     * A strike excuses nothing once its holder has the file again. Nor does it once a later move has begun while some holder
+     * had the file, since that move must have the copies checked anew.
+     */
+    void forgetSpentStrikes() {
+        struckDuringAMove.cellSet().removeIf(strike -> {
+            FileRef file = strike.getRowKey();
+            List<Node> safe = safeCopies(file);
+            return safe.stream().anyMatch(node -> node.member.id().equals(strike.getColumnKey()))
+                    || (!safe.isEmpty()
+                            && holders(file).stream().anyMatch(CopyGroup.Holder::leaving)
+                            && lastChangeOfGroup(file) != strike.getValue());
+        });
     }
 
     /** Notes that a recovery has named these files again. An order from before it may still be on its way. */
@@ -109,10 +124,17 @@ final class StoreLedger {
         }
         List<String> holders =
                 holders(file).stream().map(CopyGroup.Holder::node).toList();
-        if (!holders.isEmpty() && struckDuringAMove.get(file).containsAll(holders)) {
+        if (!holders.isEmpty() && struckDuringAMove.row(file).keySet().containsAll(holders)) {
             awaitingKeptCopy.putIfAbsent(file, world.now());
         }
         return awaitingKeptCopy.containsKey(file);
+    }
+
+    /** Notes the files that the move which has just ended has left without a copy. */
+    void noteEndedMoves() {
+        struckDuringAMove.rowKeySet().stream()
+                .filter(file -> safeCopies(file).isEmpty())
+                .forEach(this::mayAwaitKeptCopy);
     }
 
     boolean anyAwaitsKeptCopy() {

@@ -83,7 +83,7 @@ final class StoreProcess extends SimulatedProcess {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        var store = new StoreNode(this, kept, Runnable::run, world.random);
+        var store = new StoreNode(this, kept, Runnable::run, Runnable::run, StoreWorld.GROUP_SIZE, world.random);
         startPeriodicTasks(store);
         repeat(() -> {
             world.sleepUpTo(world.stragglers && world.random.nextInt(10) == 0 ? 30 : 3);

@@ -1,5 +1,6 @@
 package dev.weft.simulation.store;
 
+import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -65,6 +66,36 @@ final class StoreSaboteur {
         if (cause(fault, node, world.any(List.of(3, 20, 150)))) {
             world.count(fault.name());
             log.info("At %d ms: %s of %s", world.now() / 1_000_000, fault, node.member.id());
+        }
+    }
+
+    /** If the transaction is about to end a move, spoils one file on every holder that stays. Only leavers have it then. */
+    void ambush(Transaction transaction) {
+        var trial = new CatalogState();
+        trial.restore(
+                new CatalogState.Image(world.truth().revision(), world.truth().scan(""), Map.of(), 0));
+        trial.apply(transaction);
+        for (FileRef file : ledger.reachable(world.truth())) {
+            List<String> staying = CopyGroup.in(trial.snapshot(), file.group())
+                    .map(CopyGroup::nodes)
+                    .orElse(List.of());
+            List<Node> copies = ledger.safeCopies(file);
+            List<Node> victims = copies.stream()
+                    .filter(node -> staying.contains(node.member.id()))
+                    .toList();
+            if (file.size() > 0
+                    && victims.size() == staying.size()
+                    && victims.size() < copies.size()
+                    && world.mislaid.isEmpty()
+                    && copies.stream().noneMatch(node -> node.disk.full)
+                    && !ledger.anyAwaitsKeptCopy()) {
+                for (Node victim : victims) {
+                    ledger.strike(victim, file::equals);
+                    victim.disk.flipBit(file.toString(), 0);
+                }
+
+                world.count("ambush");
+            }
         }
     }
 

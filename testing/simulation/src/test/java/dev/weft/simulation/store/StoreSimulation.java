@@ -32,6 +32,7 @@ final class StoreSimulation {
     StoreSimulation(long seed, StoreWorld.Variant variant) {
         world = new StoreWorld(seed, variant, this::boot);
         ledger = new StoreLedger(world);
+        world.afterDecision = ledger::noteEndedMoves;
     }
 
     StoreSimulation withBackups() {
@@ -52,6 +53,13 @@ final class StoreSimulation {
             world.scheduler.spawn(world.ether, this::watchFiles);
 
             var saboteur = new StoreSaboteur(world, ledger);
+            if (world.withAmbushes) {
+                world.beforeDecision = transaction -> {
+                    if (storming) {
+                        saboteur.ambush(transaction);
+                    }
+                };
+            }
             int gapSecondsMax = world.any(List.of(6, 20, 60));
             while (world.now() < STORM.toNanos()) {
                 world.sleepUpTo(gapSecondsMax);
@@ -84,7 +92,7 @@ final class StoreSimulation {
     private void watchFiles() {
         while (true) {
             world.sleepUpTo(4);
-            ledger.forgetRepairedStrikes();
+            ledger.forgetSpentStrikes();
             for (FileRef file : ledger.owed()) {
                 if (ledger.safeCopies(file).isEmpty() && !awaitKeptCopy(file)) {
                     throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"

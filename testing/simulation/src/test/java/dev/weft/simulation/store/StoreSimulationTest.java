@@ -43,6 +43,7 @@ final class StoreSimulationTest {
         Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed, variant).run());
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("write", "read", "restore", "drop");
+            assertThat(totals).containsKeys("group sealed", "group reopened", "group balanced", "balancing called off");
             assertThat(totals.keySet())
                     .containsAll(Arrays.stream(StoreSaboteur.Fault.values())
                             .map(Enum::name)
@@ -59,10 +60,13 @@ final class StoreSimulationTest {
         }
     }
 
-    /** In this schedule both copies that stay go bad in the seconds between their check and the end of a drain. */
     @Test
     void takesBackTheCopyOfALeaver() {
-        assertThat(new StoreSimulation(9306685, Variant.WITH_RETENTION).run()).containsKey("wait for a kept copy");
+        Map<String, Long> totals =
+                Seeds.run(Seeds.count(15), seed -> new StoreSimulation(seed, Variant.WITH_AMBUSHES).run());
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKeys("ambush", "wait for a kept copy", "leaver brought back");
+        }
     }
 
     @Test

@@ -12,6 +12,8 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.machine.SimulatedWorld;
 import dev.weft.simulation.time.Scheduler;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.GroupSize;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +26,9 @@ import java.util.stream.Stream;
 
 /** The simulated machines, their network, and the catalog's real state machine. */
 final class StoreWorld extends SimulatedWorld {
+    /** A few of the clients' files fill a group, so groups are sealed, reopened and balanced all the time. */
+    static final GroupSize GROUP_SIZE = new GroupSize(500);
+
     /** A disk with an identity, and whatever process is running on it. */
     static final class Node {
         final Member member;
@@ -53,11 +58,14 @@ final class StoreWorld extends SimulatedWorld {
         /** No unneeded copy is kept, so none can hide that a file was collected too early. */
         WITHOUT_RETENTION,
         WITH_RETENTION,
+        /** All the copies of a file that stay go bad just as a move ends, after they have been checked. */
+        WITH_AMBUSHES,
         /** Clients also write checkpoints, and the catalog is recovered from old copies. */
         WITH_RECOVERIES
     }
 
     final boolean withRecoveries;
+    final boolean withAmbushes;
     final Duration retention;
 
     /** How far the wall clock has been put forward. */
@@ -68,6 +76,9 @@ final class StoreWorld extends SimulatedWorld {
 
     /** While true, some messages take far longer than anyone waits for them. */
     boolean stragglers;
+
+    Consumer<Transaction> beforeDecision = _ -> {};
+    Runnable afterDecision = () -> {};
 
     Node leader;
 
@@ -81,6 +92,7 @@ final class StoreWorld extends SimulatedWorld {
     StoreWorld(long seed, Variant variant, Consumer<StoreProcess> onBoot) {
         super(new Random(seed), new Scheduler(new Random(~seed)));
         this.withRecoveries = variant == Variant.WITH_RECOVERIES;
+        this.withAmbushes = variant == Variant.WITH_AMBUSHES;
         this.retention = variant == Variant.WITHOUT_RETENTION ? Duration.ZERO : Duration.ofDays(1);
         this.onBoot = onBoot;
     }
@@ -95,7 +107,25 @@ final class StoreWorld extends SimulatedWorld {
 
     /** Decides nothing if the transaction is from before a recovery. */
     Optional<TransactionOutcome> decide(Transaction transaction) {
-        return catalog.apply(transaction);
+        beforeDecision.accept(transaction);
+        Snapshot before = truth();
+        Optional<TransactionOutcome> outcome = catalog.apply(transaction);
+        for (Entry entry : truth().scan(CopyGroup.PREFIX)) {
+            if (entry.revision() > before.revision()) {
+                before.get(entry.key(), CopyGroup.class).ifPresent(was -> countChange(was, entry.as(CopyGroup.class)));
+            }
+        }
+        afterDecision.run();
+        return outcome;
+    }
+
+    private void countChange(CopyGroup was, CopyGroup now) {
+        if (was.sealed() != now.sealed()) {
+            count(now.sealed() ? "group sealed" : "group reopened");
+        }
+        if (was.balancing() && !now.balancing()) {
+            count(now.equals(was.settled()) ? "group balanced" : "balancing called off");
+        }
     }
 
     /** Goes on from these entries, in a new lineage. */

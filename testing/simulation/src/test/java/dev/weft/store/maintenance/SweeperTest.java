@@ -11,6 +11,7 @@ import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.group.CopyGroup;
 import dev.weft.store.node.StoreNode;
 import dev.weft.store.transfer.FileRefs;
 import dev.weft.testkit.MemoryCluster;
@@ -70,17 +71,24 @@ final class SweeperTest {
                 0,
                 List.of(),
                 List.of(),
+                groups(),
                 Set.of(),
-                Set.of(),
-                Map.of());
+                Map.of(),
+                RepairPace.Share.USUAL);
         assertThatThrownBy(() -> node.rpc().call(node.self(), SweepOrder.RUN, sweepOrder, Duration.ofMinutes(1)))
                 .hasMessage("This node has another list of live files");
         assertThat(disk.names()).containsExactly(file.toString());
     }
 
     private void replaceList(long stamp, ByteBuffer files) {
-        var edit = new RpcMessage<>(new SweepOrder.Edit(SweepOrder.EMPTY_LIST, stamp), files);
+        var edit = new RpcMessage<>(new SweepOrder.Edit(SweepOrder.EMPTY_LIST, stamp, List.of()), files);
         node.rpc().exchange(node.self(), SweepOrder.EDIT, edit, Duration.ofMinutes(1));
+    }
+
+    private Set<Integer> groups() {
+        return Set.copyOf(cluster.catalog().snapshot().scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .map(CopyGroup::id)
+                .toList());
     }
 
     private StoreNode start() {
@@ -101,9 +109,10 @@ final class SweeperTest {
                 0,
                 List.of(),
                 List.of(),
+                groups(),
                 Set.of(),
-                Set.of(),
-                Map.of());
+                Map.of(),
+                RepairPace.Share.USUAL);
         node.rpc().call(node.self(), SweepOrder.RUN, sweepOrder, Duration.ofMinutes(1));
     }
 }

@@ -178,7 +178,9 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 .filter(group -> group.files() > 0
                         && group.members().size() > 1
                         && group.members().contains(leaver.id()))
-                .anyMatch(group -> group.members().stream().noneMatch(standsIn));
+                .anyMatch(group -> group.members().stream()
+                        .filter(id -> !group.joining().contains(id))
+                        .noneMatch(standsIn));
         return holdsLastCopies
                 ? Optional.of("another holder of its files to be back")
                 : Departure.waitsFor(membership, leaver.id());

@@ -246,7 +246,7 @@ final class TableSink implements ConnectorPageSink {
     private CopyPlacement placement(Slot slot, long bytes) {
         long table = write.table().id().hashCode();
         if (!write.definition().bucketedBy().isEmpty() && slot.origin().kind() == FileOrigin.Kind.DEALT) {
-            return CopyPlacement.table().byKey(ValueHash.combine(table, slot.bucket()));
+            return CopyPlacement.table().inTurn(write.table().id().hashCode(), slot.bucket());
         }
         if (bytes <= SMALL_FILE_BYTES) {
             long grownBy = write.table().current().bytes() + finishedBytes;
