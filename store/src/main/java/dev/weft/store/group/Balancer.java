@@ -2,6 +2,7 @@ package dev.weft.store.group;
 
 import static dev.weft.store.group.TriplePlan.COPIES;
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.HashMultiset;
@@ -121,9 +122,9 @@ public final class Balancer {
                         ? hasRoom(triple, group)
                                 && without(ids(triple), from).stream().allMatch(node -> load(node) <= loadMax)
                         : without(ids(triple), from).size() == 1)
-                .min(comparing((List<Member> triple) ->
+                .min(comparingInt((List<Member> triple) ->
                                 without(ids(triple), from).size())
-                        .thenComparing(triple -> meanLoad(without(ids(triple), from))))
+                        .thenComparingLong(triple -> meanLoad(without(ids(triple), from))))
                 .or(() -> lightest.stream()
                         .filter(triple -> hasRoom(triple, group))
                         .findFirst());

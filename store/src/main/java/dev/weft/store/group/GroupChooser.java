@@ -170,6 +170,11 @@ public final class GroupChooser {
                 refuseIfDisksAreStillMislaid(isUsable);
                 return Optional.empty();
             }
+            if (storing.stream().noneMatch(isSteady)) {
+                // Every node has replaced some disk, but not all of them may have replaced one that is missed.
+                Set<String> bereft = standIns.machinesOfMissedDisks(snapshot);
+                isSteady = member -> !bereft.contains(member.machine());
+            }
             if (storing.stream().anyMatch(isSteady)) {
                 members = HomeGroups.withOneOf(
                         members,

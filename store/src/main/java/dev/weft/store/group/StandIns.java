@@ -1,5 +1,7 @@
 package dev.weft.store.group;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Entry;
@@ -81,6 +83,16 @@ public final class StandIns {
                 && snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
                         .flatMap(group -> group.holders().stream())
                         .noneMatch(holder -> !holder.joining() && ids.contains(holder.node()));
+    }
+
+    /** The machines on which the disks that are missed were last seen. */
+    Set<String> machinesOfMissedDisks(Snapshot snapshot) {
+        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .filter(group -> missesADisk(group, snapshot))
+                .flatMap(group -> group.holders().stream())
+                .filter(holder -> Member.in(snapshot, holder.node()).isEmpty())
+                .map(CopyGroup.Holder::machine)
+                .collect(toSet());
     }
 
     /** Whether a holder has left the cluster, and no other is up to copy from. */

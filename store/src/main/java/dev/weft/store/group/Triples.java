@@ -71,7 +71,7 @@ public final class Triples {
             return Optional.empty();
         }
         int first = Math.floorMod(key >> Integer.SIZE, all.size());
-        return firstUsable(dealingOrders.computeIfAbsent(first, this::dealingOrder), (int) key, isUsable);
+        return firstUsable(dealingOrders.computeIfAbsent(first, this::dealingOrder), key & 0xFFFF_FFFFL, isUsable);
     }
 
     /** All triples, in an order that comes to each node as seldom as it can, however early the dealing stops. */

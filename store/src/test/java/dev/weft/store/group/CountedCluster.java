@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +32,7 @@ final class CountedCluster implements Regrouping.Disks, Balancer.Facts {
     private final Map<Integer, CopyGroup> groups = new LinkedHashMap<>();
     private final Map<Integer, Long> groupBytes = new HashMap<>();
     private final Map<String, Long> nodeBytes = new HashMap<>();
-    private final Map<Set<String>, TreeMap<Integer, CopyGroup>> openGroups = new HashMap<>();
+    private final Map<Set<String>, NavigableMap<Integer, CopyGroup>> openGroups = new HashMap<>();
     private TriplePlan plan = new TriplePlan(List.of(), List.of());
     private Triples triples;
 
@@ -187,7 +188,7 @@ final class CountedCluster implements Regrouping.Disks, Balancer.Facts {
                 groups.size(),
                 TriplePlan.COPIES,
                 triple.stream().map(Holder::of).toList());
-        TreeMap<Integer, CopyGroup> open = openBeside(fresh);
+        NavigableMap<Integer, CopyGroup> open = openBeside(fresh);
         if (open.isEmpty()) {
             put(fresh);
         }
@@ -222,7 +223,7 @@ final class CountedCluster implements Regrouping.Disks, Balancer.Facts {
         }
     }
 
-    private TreeMap<Integer, CopyGroup> openBeside(CopyGroup group) {
+    private NavigableMap<Integer, CopyGroup> openBeside(CopyGroup group) {
         return openGroups.computeIfAbsent(Set.copyOf(group.nodes()), _ -> new TreeMap<>());
     }
 

@@ -727,6 +727,23 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aWriteOnNodesWithoutTheirDisksGetsACopyOnOneWhoseDiskWasReplacedLongAgo() throws IOException {
+        start(3);
+        replaceDisks(2);
+        commit("table", CopyPlacement.table());
+        commit("old", CopyPlacement.modelVersion());
+        List<Member> withDisks = List.of(self(0), self(1));
+        replaceDisks(0, 1);
+        FileRef file = commit("new", CopyPlacement.modelVersion());
+
+        for (int node = 0; node < 2; node++) {
+            nodes.set(node, open(cluster.start(withDisks.get(node))));
+        }
+        runMaintenance();
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+    }
+
+    @Test
     void disksThatAreLostOneAfterAnotherStopNoWriteThoughEachTookAFileAlong() throws IOException {
         start(4);
         commit(0, "first", CopyPlacement.modelVersion());
