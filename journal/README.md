@@ -79,6 +79,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Nodes that are up and cannot work](troubled-nodes.md) | Full disks, stuck threads, and jobs that stand still |
 | [Sick and absent nodes](sick-nodes.md) | One judge that compares nodes with their peers, reads that race, and announced restarts |
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
+| [Small groups on planned triples](small-groups.md) | Sealing, shared repair and balancing, and what they cost in the chance of a loss |
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |

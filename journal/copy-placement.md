@@ -122,4 +122,4 @@ A lost segment of the loss history used to be named by every later version, whic
 
 ## Not done
 
-Old files do not move to new nodes unless a node drains or fails. Placement ignores how full a disk is until it refuses a file.
+Disjoint triples did not last a year, and gave way to [small groups on planned triples](small-groups.md). Placement ignores how full a disk is until it refuses a file.

@@ -60,6 +60,6 @@ It counts only machines that are up, and commits only if no member has changed, 
 
 The simulation's disks now keep files, and it fails if a node deletes a table's file with room and time left. Letting any kept copy stand in for a holder's would have hidden a collector that takes live files. So one counts only after a recovery, or if every holder's copy was destroyed while a move was under way.
 For the same reason `weft faults` runs with `0s` unless the environment says otherwise.
-Seed 9306685 still meets its two faults, and now ends well. A second kind of schedule adds checkpoints, and recoveries from old catalogs.
+Seed 9306685 still met its two faults, and ended well. [Ambushes](small-groups.md#the-simulation) have since taken its place. A second kind of schedule adds checkpoints, and recoveries from old catalogs.
 
 Seeds 20,000,000 to 20,000,799 and 20,001,000 to 20,003,499 pass in both kinds: 6,600 schedules. The first run found that adding kept bytes overflowed on a disk that calls itself endless.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds the nodes whose disks may be about to go. While some files are only on disks that have been replaced, those disks
@@ -32,9 +33,7 @@ public final class StandIns {
 
     /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
     public Set<String> in(Snapshot snapshot) {
-        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream().anyMatch(group -> missesADisk(group, snapshot))
-                ? displacers(snapshot)
-                : Set.of();
+        return missingADisk(snapshot).findAny().isPresent() ? displacers(snapshot) : Set.of();
     }
 
     /**
@@ -87,19 +86,19 @@ public final class StandIns {
 
     /** The machines on which the disks that are missed were last seen. */
     Set<String> machinesOfMissedDisks(Snapshot snapshot) {
-        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
-                .filter(group -> missesADisk(group, snapshot))
+        return missingADisk(snapshot)
                 .flatMap(group -> group.holders().stream())
                 .filter(holder -> Member.in(snapshot, holder.node()).isEmpty())
                 .map(CopyGroup.Holder::machine)
                 .collect(toSet());
     }
 
-    /** Whether a holder has left the cluster, and no other is up to copy from. */
-    private boolean missesADisk(CopyGroup group, Snapshot snapshot) {
-        List<String> members = group.nodes().stream()
-                .filter(node -> snapshot.get(Member.key(node)).isPresent())
-                .toList();
-        return members.size() < group.holders().size() && members.stream().noneMatch(cluster.membership()::isAlive);
+    /** The groups of which a holder has left the cluster, and no other is up to copy from. */
+    private Stream<CopyGroup> missingADisk(Snapshot snapshot) {
+        Set<String> members = Member.allIn(snapshot).stream().map(Member::id).collect(toSet());
+        Set<String> up = members.stream().filter(cluster.membership()::isAlive).collect(toSet());
+        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .filter(group -> group.holders().stream().noneMatch(holder -> up.contains(holder.node())))
+                .filter(group -> !members.containsAll(group.nodes()));
     }
 }
