@@ -51,7 +51,7 @@ final class RestoreRulesTest {
     void recordsFullOfCharactersBeyondTheBasicPlaneAreRestored() {
         String comment = Json.write(Character.toString(0x1F600).repeat(2_000));
         assertIsRestored(IntStream.range(0, 60)
-                .mapToObj(table -> new Put("table/" + table, comment, List.of()))
+                .mapToObj(table -> new Put("schema/" + table, comment, List.of()))
                 .toList());
     }
 
@@ -59,7 +59,7 @@ final class RestoreRulesTest {
     void theLargestRecordThatCanBeWrittenIsRestored() {
         Snapshot empty = catalog.snapshot();
         IntFunction<Transaction> writing = length ->
-                Transaction.on(empty).put("table/1", "x".repeat(length)).build();
+                Transaction.on(empty).put("schema/1", "x".repeat(length)).build();
         Transaction largest = writing.apply((1 << 20) - writing.apply(0).encode().length);
         assertThat(largest.encode()).hasSize(1 << 20);
         assertIsRestored(largest.puts());

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster of two nodes in one process, which backs up one record with five files and then drops it. */
 final class RestoresTest {
-    private static final String KEY = "table/main/t";
+    private static final String KEY = "anything/1";
 
     private final MemoryCluster cluster = new MemoryCluster();
     private final List<ClusterNode> nodes = List.of(cluster.addNode(), cluster.addNode());
