@@ -29,7 +29,8 @@ public final class RemoteFailure extends RpcException {
         return types.contains(type.getName());
     }
 
-    List<String> types() {
+    /** The names of the exception's class and of those of its superclasses that are known. */
+    public List<String> types() {
         return types;
     }
 }

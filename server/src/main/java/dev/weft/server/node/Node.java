@@ -98,7 +98,7 @@ final class Node implements AutoCloseable {
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes(), memory));
         var feed = new FeedExtension(cluster, store, access, scorers, settings.directory());
         extensions.add(feed);
-        extensions.add(new ScoreExtension(scorers));
+        extensions.add(new ScoreExtension(scorers, store));
         var training = own(new TrainingService(
                 cluster,
                 store,

@@ -1,6 +1,7 @@
 package dev.weft.training.input;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.Lease;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.source.FeedSpec;
@@ -22,6 +23,15 @@ public interface Feeds {
      * gateway.
      */
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
+
+    /**
+     * Makes a query of attached tables fit to be recorded, by a transaction that the lease guards. It runs on a gateway.
+     *
+     * @param written the model's own query, which the frozen one may filter or transform
+     */
+    default FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
+        return source;
+    }
 
     Reading readingOf(FrozenQuery source);
 

@@ -11,6 +11,7 @@ import dev.weft.cluster.rpc.RpcException;
 import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.NodeMemory;
 import dev.weft.planner.layout.Machine;
+import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
@@ -147,20 +148,40 @@ public final class TrainingService implements AutoCloseable {
             clusterPlanner.checkTrainable(model, asked.nodes());
             FrozenQuery source = sourceFor(asked, model, pin.snapshot());
             TrainRequest trainRequest = inIterations(asked, model, source);
-            Snapshot decidedAt = cluster.catalog()
-                    .update(snapshot -> alreadyOrdered(snapshot, model, trainRequest)
-                                    .isPresent()
-                            ? Transaction.on(snapshot).build()
-                            : rider.apply(pin.guard(Provenance.add(
-                                            Jobs.submit(
-                                                    snapshot,
-                                                    kind.apply(Jobs.draft(snapshot, model, trainRequest, source))),
-                                            model,
-                                            List.of(feeds.readingOf(source)))))
-                                    .build());
-            return alreadyOrdered(decidedAt, model, trainRequest)
-                    .orElseGet(() -> new Accepted(kind.apply(Jobs.draft(decidedAt, model, trainRequest, source))));
+            if (source.attached().isEmpty()) {
+                return record(model, trainRequest, source, kind, change -> rider.apply(pin.guard(change)));
+            }
+            try (OpenLease open = store.openLease("pinning the source of model " + model.name())) {
+                FrozenQuery lasting = feeds.lasting(source, model.definition().source(), open.lease());
+                return record(
+                        model,
+                        trainRequest,
+                        lasting,
+                        kind,
+                        change -> rider.apply(open.lease().guardAndEnd(pin.guard(change))));
+            }
         }
+    }
+
+    private Receipt record(
+            Model model,
+            TrainRequest trainRequest,
+            FrozenQuery source,
+            UnaryOperator<Job> kind,
+            UnaryOperator<Transaction.Builder> rider) {
+        Snapshot decidedAt = cluster.catalog()
+                .update(snapshot ->
+                        alreadyOrdered(snapshot, model, trainRequest).isPresent()
+                                ? Transaction.on(snapshot).build()
+                                : rider.apply(Provenance.add(
+                                                Jobs.submit(
+                                                        snapshot,
+                                                        kind.apply(Jobs.draft(snapshot, model, trainRequest, source))),
+                                                model,
+                                                List.of(feeds.readingOf(source))))
+                                        .build());
+        return alreadyOrdered(decidedAt, model, trainRequest)
+                .orElseGet(() -> new Accepted(kind.apply(Jobs.draft(decidedAt, model, trainRequest, source))));
     }
 
     /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */

@@ -1,8 +1,12 @@
 package dev.weft.training.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.cluster.base.DataFormat;
+import dev.weft.store.FileRef;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A query with everything fixed that its rows depend on. It is stored as JSON.
@@ -13,9 +17,23 @@ import java.util.regex.Pattern;
  * @param timeMillis what {@code current_timestamp} and its relatives return
  * @param format the {@link DataFormat} of the release that froze it, or 0 if that was before 3. Another release may find other rows,
  *     or feed them in another order
+ * @param attached present if it reads attached catalogs
  */
 public record FrozenQuery(
-        SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis, int format) {
+        SourceQuery query,
+        String snapshot,
+        List<String> files,
+        List<String> tables,
+        long timeMillis,
+        int format,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Attached> attached) {
+    /**
+     * What the SQL layer knows of a query's attached tables. That can be a list of a million files, so it goes into a file before the query is recorded.
+     *
+     * @param text empty once it is in the file
+     */
+    public record Attached(String text, Optional<FileRef> file) {}
+
     /**
      * A list of files, in a snapshot's own JSON or in that of a record within it. In a user's text, such as a view's, the
      * quotes would be escaped more often.
@@ -23,7 +41,7 @@ public record FrozenQuery(
     private static final Pattern FILE_LIST = Pattern.compile(",(\\\\?)\"roots\\1\":\\[[^\\]]*]");
 
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
-        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT);
+        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT, Optional.empty());
     }
 
     public FrozenQuery {
@@ -33,7 +51,19 @@ public record FrozenQuery(
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached);
+    }
+
+    /** The same query, with what is known of its attached tables in a file. */
+    public FrozenQuery withAttachedIn(FileRef file) {
+        return new FrozenQuery(
+                query,
+                snapshot,
+                Stream.concat(files.stream(), Stream.of(file.toString())).toList(),
+                tables,
+                timeMillis,
+                format,
+                Optional.of(new Attached("", Optional.of(file))));
     }
 
     /** Whether the tables of both hold the same rows, though their files may have been merged in between. */

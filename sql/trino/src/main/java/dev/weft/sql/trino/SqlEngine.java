@@ -111,7 +111,7 @@ public final class SqlEngine implements AutoCloseable {
         OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());
         var pointers = new TablePointers(node.catalog(), node.clusterId());
-        var lake = new LakeConnectors(access, credentials, scopes.outcomes(), pointers, settings.directory());
+        var lake = new LakeConnectors(access, credentials, scopes, pointers, settings.directory());
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(
                 Stream.concat(extensions.stream(), Stream.of(catalogStatements, new SettleWrites(node.catalog())))

@@ -34,10 +34,16 @@ final class HoldingRelay implements AutoCloseable {
             try {
                 while (true) {
                     Socket client = listener.accept();
-                    var upstream = new Socket(
-                            InetAddress.getLoopbackAddress(), URI.create(server).getPort());
-                    Thread.startVirtualThread(() -> copy(client, upstream));
-                    Thread.startVirtualThread(() -> copy(upstream, client));
+                    try {
+                        var upstream = new Socket(
+                                InetAddress.getLoopbackAddress(),
+                                URI.create(server).getPort());
+                        Thread.startVirtualThread(() -> copy(client, upstream));
+                        Thread.startVirtualThread(() -> copy(upstream, client));
+                    } catch (IOException _) {
+                        // The server is down, and may come back.
+                        client.close();
+                    }
                 }
             } catch (IOException _) {
                 // The relay was closed.

@@ -331,6 +331,30 @@ final class GuardedClusterTest {
     }
 
     @Test
+    void aModelReadsAnAttachedCatalogWithItsOwnersRights(@TempDir Path folder) {
+        Sql lars = user("lars", 1);
+        admin.execute("CREATE CATALOG pond USING iceberg WITH (location = '%s')".formatted(folder));
+        admin.execute("CREATE TABLE pond.main.t AS SELECT i * 1e0 AS x, i > 20 AS y FROM UNNEST(sequence(1, 40)) t(i)");
+        admin.execute("GRANT CREATE ON CATALOG weft TO lars");
+        String creation = "CREATE MODEL angler WITH (label = 'y', batch_size = 8) AS TABLE pond.main.t";
+        denied(lars, creation);
+        admin.execute("GRANT SELECT ON CATALOG pond TO lars");
+        lars.run(creation);
+        assertThat(lars.rows("TABLE angler.inputs")).isNotEmpty();
+
+        admin.execute("REVOKE SELECT ON CATALOG pond FROM lars");
+        denied(admin, "TRAIN MODEL angler FOR 1 ITERATION");
+        denied(lars, "TABLE angler.inputs");
+        lars.execute("ALTER MODEL angler SET SCHEDULE '* * * * * *' FOR 1 ITERATION");
+        Await.until(
+                "the run is skipped",
+                () -> admin.rows("SHOW SCHEDULES").toString().contains("Cannot access catalog pond"));
+        assertThat(admin.rows("TABLE angler.versions")).isEmpty();
+        admin.execute("DROP MODEL angler");
+        admin.execute("DROP CATALOG pond");
+    }
+
+    @Test
     void eachPrivilegeOnATableAllowsItselfAlone() {
         Sql owner = ownerOf("shop");
         Sql gina = user("gina", 2);

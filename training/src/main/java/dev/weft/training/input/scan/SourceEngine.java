@@ -1,6 +1,7 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.Lease;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
@@ -12,6 +13,11 @@ import java.util.Map;
 /** What sampling needs from a gateway's SQL engine. It has no way to write. */
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
+
+    /** See {@link dev.weft.training.input.Feeds#lasting}. */
+    default FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
+        return source;
+    }
 
     Reading readingOf(FrozenQuery source);
 

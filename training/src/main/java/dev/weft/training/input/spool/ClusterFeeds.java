@@ -4,6 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
@@ -77,6 +78,11 @@ public final class ClusterFeeds implements Feeds {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         return sourceEngine.freeze(query, snapshot);
+    }
+
+    @Override
+    public FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
+        return sourceEngine.lasting(source, written, lease);
     }
 
     @Override

@@ -20,10 +20,13 @@ import io.trino.plugin.hive.HiveErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.ConnectorIdentity;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Iterator;
@@ -265,8 +268,26 @@ public final class LakeFolder implements AutoCloseable {
                             .lines()
                             .findFirst()
                             .orElse(""));
-            throw new TrinoException(HiveErrorCode.HIVE_FILESYSTEM_ERROR, "Cannot use " + place + ": " + reason);
+            throw new TrinoException(
+                    HiveErrorCode.HIVE_FILESYSTEM_ERROR, "Cannot use " + place + ": " + reason, kindOf(chain, reason));
         }
+    }
+
+    /** A cause whose type alone tells a missing file, a refusal, a file that ends early and an outage apart, also on another node. */
+    private static IOException kindOf(List<Throwable> chain, String reason) {
+        for (Throwable cause : chain) {
+            int status = cause instanceof S3Exception answer ? answer.statusCode() : 0;
+            if (cause instanceof FileNotFoundException || cause instanceof NoSuchFileException || status == 404) {
+                return new FileNotFoundException(reason);
+            }
+            if (cause instanceof AccessDeniedException || status == 401 || status == 403) {
+                return new AccessDeniedException(reason);
+            }
+            if (cause instanceof EOFException || status == 416) {
+                return new EOFException(reason);
+            }
+        }
+        return new IOException(reason);
     }
 
     public static boolean isHidden(String name) {

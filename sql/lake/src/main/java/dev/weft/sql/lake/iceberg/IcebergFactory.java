@@ -188,7 +188,7 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return KeptForOthers.explained(service.guard(base.getMetadata(session, transaction)));
+            return PinnedSnapshots.over(KeptForOthers.explained(service.guard(base.getMetadata(session, transaction))));
         }
 
         @Override
@@ -218,8 +218,8 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return Objects.requireNonNull(open.get(transaction), "The statement has ended")
-                    .guard(base.getMetadata(session, transaction));
+            return PinnedSnapshots.over(Objects.requireNonNull(open.get(transaction), "The statement has ended")
+                    .guard(base.getMetadata(session, transaction)));
         }
 
         @Override

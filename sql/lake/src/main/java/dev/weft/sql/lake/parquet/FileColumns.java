@@ -31,7 +31,7 @@ final class FileColumns {
     private static final int HEAP_BYTES_FOR_A_FILE = 8 << 10;
 
     /** A file's time is kept to a second or two, by another machine's clock. So a newer file may be replaced and keep its time. */
-    private static final Duration SETTLING = Duration.ofSeconds(10);
+    static final Duration SETTLING = Duration.ofSeconds(10);
 
     private static final Cache<HashCode, Columns> KNOWN = CacheBuilder.newBuilder()
             .maximumSize(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_FILE)

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Lists each table once for a transaction, so that a statement reads the very files that it was planned with. Hive asks for
@@ -42,6 +43,11 @@ final class Listings {
     /** The listing for the transaction on whose behalf this thread calls Hive, and otherwise a new one. */
     TableListing of(Location table) {
         return (calling.isBound() ? calling.get() : new OfTransaction()).of(table);
+    }
+
+    /** Gives the calling transaction a listing, unless it has one. */
+    void fix(Location table, Supplier<TableListing> listing) {
+        calling.get().tables.computeIfAbsent(table, _ -> listing.get());
     }
 
     /** Notes the calling transaction in a table's description, for {@link #of(Table)}. */
@@ -81,7 +87,7 @@ final class Listings {
         }
 
         private TableListing of(Location table) {
-            return tables.computeIfAbsent(table, _ -> new TableListing(manifests, table));
+            return tables.computeIfAbsent(table, _ -> new TableListing(table, TableFiles.list(manifests, table)));
         }
     }
 }

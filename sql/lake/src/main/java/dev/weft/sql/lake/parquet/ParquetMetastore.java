@@ -9,6 +9,7 @@ import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.spi.query.AttachedPins;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import io.trino.metastore.Column;
@@ -22,6 +23,7 @@ import io.trino.metastore.type.TypeInfoFactory;
 import io.trino.metastore.type.TypeInfoUtils;
 import io.trino.plugin.hive.util.HiveTypeTranslator;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
@@ -42,6 +44,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,18 +75,38 @@ final class ParquetMetastore extends FolderMetastore {
 
     @Override
     protected Optional<Table> describe(Location location, Table.Builder table) {
+        Optional<PinnedFolder> pinned = AttachedPins.current().map(pins -> pin(location, pins));
         TableListing listing = listings.of(location);
-        List<FileEntry> files = new ArrayList<>(listing.files());
-        if (files.isEmpty()) {
+        if (listing.files().isEmpty()) {
             return Optional.empty();
         }
         TableFiles.checkIsOutsideOtherFormats(folder);
+        return Optional.of(listings.marked(table)
+                .setPartitionColumns(partitionColumns(listing))
+                .setDataColumns(pinned.map(PinnedFolder::columns).orElseGet(() -> storedColumns(listing)))
+                .build());
+    }
+
+    private PinnedFolder pin(Location location, AttachedPins.OfCatalog pins) {
+        var name = new SchemaTableName(LakeFolder.SCHEMA, location.fileName());
+        PinnedFolder pinned = pins.table(name, "", PinnedFolder.class, () -> {
+            SortedMap<String, FileEntry> files = TableFiles.list(listings.manifests(), location);
+            return PinnedFolder.of(
+                    folder, files, files.isEmpty() ? List.of() : storedColumns(new TableListing(location, files)));
+        });
+        listings.fix(location, () -> pinned.listing(folder, location, name, pins));
+        return pinned;
+    }
+
+    private List<Column> storedColumns(TableListing listing) {
         List<Column> keys = partitionColumns(listing);
-        Map<String, FileType> columns = dataColumns(files);
+        Map<String, FileType> columns = dataColumns(new ArrayList<>(listing.files()));
         keys.forEach(key -> columns.remove(key.getName()));
-        columns.forEach((name, own) ->
-                table.addDataColumn(column(name, hiveType(new ColumnMetadata(name, own.type())))));
-        return Optional.of(listings.marked(table).setPartitionColumns(keys).build());
+        return columns.entrySet().stream()
+                .map(own -> column(
+                        own.getKey(),
+                        hiveType(new ColumnMetadata(own.getKey(), own.getValue().type()))))
+                .toList();
     }
 
     @Override

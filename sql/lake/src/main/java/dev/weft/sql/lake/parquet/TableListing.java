@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,13 +25,14 @@ final class TableListing {
     private final Location table;
     private final Map<String, List<FileEntry>> filesByPath = new TreeMap<>();
     private final Map<String, String> pathsByName = new TreeMap<>();
+    private final Set<String> served = ConcurrentHashMap.newKeySet();
 
-    TableListing(Manifests manifests, Location table) {
+    /** Takes the files by their paths from the table's folder. */
+    TableListing(Location table, SortedMap<String, FileEntry> files) {
         this.table = table;
-        TableFiles.list(manifests, table)
-                .forEach((path, file) -> filesByPath
-                        .computeIfAbsent(partitionOf(path), _ -> new ArrayList<>())
-                        .add(file));
+        files.forEach((path, file) -> filesByPath
+                .computeIfAbsent(partitionOf(path), _ -> new ArrayList<>())
+                .add(file));
         for (String path : filesByPath.keySet()) {
             if (pathsByName.put(hiveName(path), path) != null) {
                 throw disagreement(path);
@@ -43,7 +46,13 @@ final class TableListing {
 
     /** The files of the partition with this path from the table's folder. */
     List<FileEntry> files(String partition) {
+        served.add(partition);
         return present(filesByPath.get(partition));
+    }
+
+    /** Whether a scan has asked for the partition of the file with this path. */
+    boolean hasServed(String path) {
+        return served.contains(partitionOf(path));
     }
 
     /** The partitions' names, as Hive spells them. */

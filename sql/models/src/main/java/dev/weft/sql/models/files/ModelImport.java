@@ -59,6 +59,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         readings.add(Readings.of(source));
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
+            FrozenQuery lasting = feeds.lasting(source, before.definition().source(), lease);
             Model model = encodingIn(head)
                     .map(encoding -> withEncoding(before, encoding, lease))
                     .orElse(before);
@@ -66,7 +67,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
                 var change = ModelChanges.startFrom(
-                        snapshot, before, new TrainingRecipe(-1, model, source), version.asOf(Instant.now()));
+                        snapshot, before, new TrainingRecipe(-1, model, lasting), version.asOf(Instant.now()));
                 return CatalogQuota.checked(lease.guardAndEnd(pin.guard(Provenance.add(change, model, readings))))
                         .build();
             });

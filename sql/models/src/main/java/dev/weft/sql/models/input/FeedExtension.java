@@ -23,12 +23,13 @@ import java.util.Set;
 
 /** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
 public final class FeedExtension implements Extension {
-    private final SourceDatabase database = new SourceDatabase();
+    private final SourceDatabase database;
     private final ClusterFeeds feeds;
     private final Validator validator;
     private final List<TableFunction<?>> functions;
 
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
+        database = new SourceDatabase(store);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         validator = new ClusterValidator(node, store, scorers, database);
         functions = List.of(

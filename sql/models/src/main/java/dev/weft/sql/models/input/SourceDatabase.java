@@ -3,6 +3,8 @@ package dev.weft.sql.models.input;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.tables.access.Readings;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.scan.SourceEngine;
@@ -16,9 +18,15 @@ import java.util.Optional;
 
 /** What training asks of the SQL engine, which is to read its models' sources. */
 final class SourceDatabase implements SourceEngine {
-    private final SourceQueries queries = new SourceQueries();
-    private final SourceScans scans = new SourceScans(queries);
-    private final SourceVocabulary vocabulary = new SourceVocabulary(queries);
+    private final SourceQueries queries;
+    private final SourceScans scans;
+    private final SourceVocabulary vocabulary;
+
+    SourceDatabase(Store store) {
+        queries = new SourceQueries(store);
+        scans = new SourceScans(queries);
+        vocabulary = new SourceVocabulary(queries);
+    }
 
     void connect(InternalQueries engine) {
         queries.connect(engine);
@@ -40,6 +48,11 @@ final class SourceDatabase implements SourceEngine {
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         return SourceFreezer.freeze(queries, query, snapshot);
+    }
+
+    @Override
+    public FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
+        return queries.lasting(source, written, lease);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.input;
 
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.FrozenTables;
@@ -9,6 +10,7 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** Fixes all that a source's rows depend on, and refuses one that could give other rows on a second reading. */
 final class SourceFreezer {
@@ -30,9 +32,9 @@ final class SourceFreezer {
         }
         for (String table : description.tables()) {
             String catalog = table.substring(0, table.indexOf('.'));
-            boolean stored =
-                    catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
-            if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
+            boolean held = frozen.versions()
+                    .containsKey(catalog.equals("weft") ? table.substring(catalog.length() + 1) : table);
+            if (!held && !GENERATED_CATALOGS.contains(catalog)) {
                 throw new FeedException(
                         "A model's query cannot read %1$s, which has no snapshots; copy it into a table first, with CREATE TABLE %2$s AS SELECT * FROM %1$s"
                                 .formatted(table, table.substring(table.lastIndexOf('.') + 1)));
@@ -41,6 +43,17 @@ final class SourceFreezer {
         List<String> tables = frozen.versions().entrySet().stream()
                 .map(table -> table.getKey() + "@" + table.getValue())
                 .toList();
-        return new FrozenQuery(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
+        Optional<FrozenQuery.Attached> attached = Optional.of(frozen.attached())
+                .filter(pins -> !pins.isEmpty())
+                .map(pins ->
+                        new FrozenQuery.Attached(Json.write(new AttachedSource(pins, List.of())), Optional.empty()));
+        return new FrozenQuery(
+                query,
+                Json.write(AttachedSource.abridged(frozen)),
+                frozen.roots(),
+                tables,
+                now.toEpochMilli(),
+                DataFormat.CURRENT,
+                attached);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.input;
 
+import com.google.common.collect.Streams;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -8,10 +9,14 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import io.trino.spi.TrinoException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -31,15 +36,40 @@ final class SourceQueries {
     /** A source that would fit in memory even if its rows were this wide is small: it is not worth planning twice, or joining on hundreds of nodes. */
     private static final int WIDE_ROW_BYTES = 1000;
 
+    private final Store store;
     private volatile @Nullable InternalQueries queries;
+
+    SourceQueries(Store store) {
+        this.store = store;
+    }
 
     void connect(InternalQueries queries) {
         this.queries = queries;
     }
 
     InternalQueries.Description describe(SourceQuery query, Snapshot snapshot, Instant now) {
-        return engine().describe(
-                        SourceStatements.of(query, now).with(PROPERTIES).at(snapshot));
+        try {
+            return engine().describe(
+                            SourceStatements.of(query, now).with(PROPERTIES).at(snapshot));
+        } catch (TrinoException e) {
+            throw AttachedFailures.translate(e, engine().causesOf(e)).orElse(e);
+        }
+    }
+
+    FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
+        if (source.attached().filter(attached -> attached.file().isEmpty()).isEmpty()) {
+            return source;
+        }
+        InternalQuery query = statement(source, written.sql());
+        List<AttachedSource.QueryColumn> columns = translated(() -> Streams.zip(
+                        engine().describe(query).columns().stream(),
+                        engine().settingsRead(query).stream(),
+                        (column, settings) -> new AttachedSource.QueryColumn(
+                                column.getName(), column.getType().getDisplayName(), settings))
+                .toList());
+        byte[] packed = Json.pack(new AttachedSource(query.frozen().attached(), columns));
+        return source.withAttachedIn(store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(packed))
+                .ref());
     }
 
     QueryEstimate estimate(FrozenQuery source, String sql) {
@@ -79,8 +109,11 @@ final class SourceQueries {
         return connected;
     }
 
-    private static InternalQuery statement(FrozenQuery source, String sql) {
-        return SourceStatements.of(source, sql).with(PROPERTIES);
+    private InternalQuery statement(FrozenQuery source, String sql) {
+        InternalQuery query = SourceStatements.of(source, sql).with(PROPERTIES);
+        return AttachedSource.of(source, store)
+                .map(attached -> query.reading(attached.pinning(query.frozen())))
+                .orElse(query);
     }
 
     /** Runs the work, and sorts its failures into those that another attempt may cure and those that it cannot. */

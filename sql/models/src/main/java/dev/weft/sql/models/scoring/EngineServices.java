@@ -3,18 +3,22 @@ package dev.weft.sql.models.scoring;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
+import dev.weft.sql.models.input.AttachedSource;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.store.Store;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** What the scoring functions need from the engine, which starts after they are made. */
 final class EngineServices {
@@ -24,8 +28,13 @@ final class EngineServices {
             CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
     private final Cache<FrozenQuery, Map<String, Set<ClientSetting>>> settings =
             CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
+    private final Store store;
     private volatile InternalQueries queries;
     private volatile RowExpressions expressions;
+
+    EngineServices(Store store) {
+        this.store = store;
+    }
 
     void connect(InternalQueries queries) {
         this.queries = queries;
@@ -45,8 +54,10 @@ final class EngineServices {
         FrozenQuery source = sourceOf(recipe);
         List<ColumnMetadata> known = columns.getIfPresent(source);
         if (known == null) {
-            known = queries.describe(SourceStatements.of(source, source.query().sql()))
-                    .columns();
+            known = recorded(source, column -> new ColumnMetadata(column.name(), type(column.type())))
+                    .orElseGet(() -> queries.describe(
+                                    SourceStatements.of(source, source.query().sql()))
+                            .columns());
             columns.put(source, known);
         }
         return known;
@@ -60,14 +71,19 @@ final class EngineServices {
             known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             Streams.forEachPair(
                     columnsOf(recipe).stream().map(ColumnMetadata::getName),
-                    queries
-                            .settingsRead(
-                                    SourceStatements.of(source, source.query().sql()))
+                    recorded(source, AttachedSource.QueryColumn::settings)
+                            .orElseGet(() -> queries.settingsRead(
+                                    SourceStatements.of(source, source.query().sql())))
                             .stream(),
                     known::put);
             settings.put(source, known);
         }
         return known;
+    }
+
+    private <T> Optional<List<T>> recorded(FrozenQuery source, Function<AttachedSource.QueryColumn, T> part) {
+        return AttachedSource.of(source, store)
+                .map(attached -> attached.columns().stream().map(part).toList());
     }
 
     private static FrozenQuery sourceOf(TrainingRecipe recipe) {

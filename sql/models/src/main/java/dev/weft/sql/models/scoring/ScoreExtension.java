@@ -4,15 +4,17 @@ import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.store.Store;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
 
 /** Adds {@code predict}, {@code evaluate}, {@code thresholds}, {@code feature_importance}, {@code explain_prediction}, {@code drift} and {@code embeddings}. */
 public final class ScoreExtension implements Extension {
     private final List<TableFunction<?>> functions;
-    private final EngineServices engine = new EngineServices();
+    private final EngineServices engine;
 
-    public ScoreExtension(Scorers scorers) {
+    public ScoreExtension(Scorers scorers, Store store) {
+        engine = new EngineServices(store);
         functions = List.of(
                 new EmbeddingsFunction(scorers),
                 new PredictFunction(scorers, engine),

@@ -74,7 +74,7 @@ final class SourceDatabaseTest {
     }
 
     private static SourceDatabase over(InvocationHandler engine) {
-        var database = new SourceDatabase();
+        var database = new SourceDatabase(null);
         database.connect((InternalQueries) Proxy.newProxyInstance(
                 InternalQueries.class.getClassLoader(), new Class<?>[] {InternalQueries.class}, engine));
         return database;

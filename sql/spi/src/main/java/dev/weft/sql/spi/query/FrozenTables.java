@@ -1,8 +1,10 @@
 package dev.weft.sql.spi.query;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -11,15 +13,26 @@ import java.util.TreeMap;
  * entry while the snapshot that it came from is still pinned.
  *
  * @param records the catalog's records, by key
- * @param versions each table's version, by {@code schema.table}, for display
- * @param rows how many rows all the tables have together
+ * @param versions each table's version, by {@code schema.table} or an attached one's whole name, for display
+ * @param rows about how many rows all the tables have together
+ * @param attached for each attached catalog that was read, its {@linkplain AttachedPins pins}. Those keep no file alive
  */
-public record FrozenTables(Map<String, String> records, Map<String, Long> versions, long rows, List<String> roots) {
+public record FrozenTables(
+        Map<String, String> records,
+        Map<String, Long> versions,
+        long rows,
+        List<String> roots,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, String>> attached) {
     public static final FrozenTables NONE = new FrozenTables(Map.of(), Map.of(), 0, List.of());
 
     public FrozenTables {
         records = Collections.unmodifiableMap(new TreeMap<>(records));
         versions = Collections.unmodifiableMap(new TreeMap<>(versions));
         roots = List.copyOf(roots);
+        attached = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(attached, Map.of())));
+    }
+
+    public FrozenTables(Map<String, String> records, Map<String, Long> versions, long rows, List<String> roots) {
+        this(records, versions, rows, roots, Map.of());
     }
 }

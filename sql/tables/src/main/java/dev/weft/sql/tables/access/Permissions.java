@@ -13,6 +13,7 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
@@ -23,6 +24,7 @@ import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.Versions;
 import io.trino.spi.ErrorCode;
+import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
@@ -48,6 +50,7 @@ import java.util.stream.Stream;
  */
 public final class Permissions {
     private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
+            StandardErrorCode.CATALOG_NOT_FOUND.toErrorCode(),
             StandardErrorCode.SCHEMA_NOT_FOUND.toErrorCode(),
             StandardErrorCode.TABLE_NOT_FOUND.toErrorCode(),
             StandardErrorCode.COLUMN_NOT_FOUND.toErrorCode());
@@ -195,7 +198,8 @@ public final class Permissions {
                 return isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model)) && mayReadAll(unchecked, source);
             }
         } catch (TrinoException e) {
-            if (!rights.isOwnedBy(user) || !SOURCE_HAS_CHANGED.contains(e.getErrorCode())) {
+            boolean outOfReach = e.getErrorCode().getType() == ErrorType.EXTERNAL;
+            if (!rights.isOwnedBy(user) || !(outOfReach || SOURCE_HAS_CHANGED.contains(e.getErrorCode()))) {
                 return false;
             }
         }
@@ -214,7 +218,7 @@ public final class Permissions {
             Set<String> keys = readings.get().keysOf(reading);
             Set<String> closed = new HashSet<>(Sets.filter(keys, key -> !maySelect(key)));
             for (String key : keys) {
-                if (!closed.isEmpty()) {
+                if (!closed.isEmpty() && Tables.isRelationKey(key)) {
                     closed.removeAll(reachedByView.computeIfAbsent(key, _ -> reachedThrough(key, source)));
                 }
             }
@@ -248,8 +252,12 @@ public final class Permissions {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
-    private boolean maySelect(String relationKey) {
-        return may(Privilege.SELECT, new Securable.Table(Tables.nameOf(relationKey)));
+    private boolean maySelect(String key) {
+        return may(
+                Privilege.SELECT,
+                AttachedCatalog.nameOf(key)
+                        .<Securable>map(Securable.Attached::new)
+                        .orElseGet(() -> new Securable.Table(Tables.nameOf(key))));
     }
 
     /** Whether the user may also read all that lies under the source's views. A forecast of its size rests on that. */
@@ -282,10 +290,12 @@ public final class Permissions {
         }
     }
 
-    /** The keys of those tables and views that exist now, and that the user may not read. */
+    /** The keys of those tables, views and attached catalogs that exist now, and that the user may not read. */
     private Set<String> closedAmong(FrozenTables tables) {
-        return tables.records().keySet().stream()
-                .filter(key -> Tables.isRelationKey(key) && snapshot.get(key).isPresent())
+        return Stream.concat(
+                        tables.records().keySet().stream().filter(Tables::isRelationKey),
+                        tables.attached().keySet().stream().map(AttachedCatalog::key))
+                .filter(key -> snapshot.get(key).isPresent())
                 .filter(key -> !maySelect(key))
                 .collect(Collectors.toSet());
     }

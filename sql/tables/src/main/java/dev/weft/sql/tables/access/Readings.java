@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.source.FrozenQuery;
@@ -15,6 +16,7 @@ import dev.weft.training.source.Reading;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Makes the {@link Reading} of a query, and finds what has become of its tables and views. */
 public final class Readings {
@@ -23,8 +25,11 @@ public final class Readings {
     private final ListMultimap<String, String> tablesById = ArrayListMultimap.create();
     private final ListMultimap<String, String> viewsByName = ArrayListMultimap.create();
     private final ListMultimap<String, String> viewsByDefinition = ArrayListMultimap.create();
+    private final ListMultimap<String, String> catalogsByName = ArrayListMultimap.create();
 
     Readings(Snapshot snapshot) {
+        AttachedCatalog.all(snapshot)
+                .forEach(catalog -> catalogsByName.put(digest(catalog.name()), AttachedCatalog.key(catalog.name())));
         for (String schema : Tables.schemas(snapshot)) {
             Tables.relations(snapshot, schema).forEach((name, relation) -> {
                 String key = Tables.key(name);
@@ -54,13 +59,17 @@ public final class Readings {
                 }
             }
         });
-        return new Reading(tables, views);
+        return new Reading(
+                tables,
+                views,
+                frozen.attached().keySet().stream().map(Readings::digest).collect(Collectors.toSet()));
     }
 
-    /** The keys that a reading's tables and views have now. Those that were dropped have none. */
+    /** The keys that a reading's tables, views and attached catalogs have now. Those that were dropped have none. */
     Set<String> keysOf(Reading reading) {
         Set<String> keys = new LinkedHashSet<>();
         reading.tables().forEach(id -> keys.addAll(tablesById.get(id)));
+        reading.catalogs().forEach(name -> keys.addAll(catalogsByName.get(name)));
         for (Reading.View view : reading.views()) {
             List<String> unchanged = viewsByDefinition.get(view.definition());
             List<String> named = viewsByName.get(view.name());

@@ -31,6 +31,11 @@ public record AttachedCatalog(int format, String name, String connector, Map<Str
         return PREFIX + name;
     }
 
+    /** The name of the catalog that is recorded under a key, if one is. */
+    public static Optional<String> nameOf(String key) {
+        return key.startsWith(PREFIX) ? Optional.of(key.substring(PREFIX.length())) : Optional.empty();
+    }
+
     public static Optional<AttachedCatalog> find(Snapshot snapshot, String name) {
         return snapshot.get(key(name), AttachedCatalog.class);
     }

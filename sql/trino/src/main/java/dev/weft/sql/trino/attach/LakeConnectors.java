@@ -10,7 +10,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.attached.TablePointers;
-import dev.weft.sql.tables.connector.scope.WriteOutcomes;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
 import io.trino.connector.CatalogConnector;
 import io.trino.connector.CatalogFactory;
 import io.trino.connector.CatalogHandle;
@@ -54,7 +54,7 @@ public final class LakeConnectors implements Plugin {
 
     private final Access access;
     private final Credentials credentials;
-    private final WriteOutcomes outcomes;
+    private final OpenScopes scopes;
     private final TablePointers pointers;
     private final Path nodeFolder;
     private final Supplier<Map<String, ConnectorFactory>> factories = Suppliers.memoize(this::load);
@@ -62,12 +62,12 @@ public final class LakeConnectors implements Plugin {
     private volatile Injector trino;
 
     public LakeConnectors(
-            Access access, Credentials credentials, WriteOutcomes outcomes, TablePointers pointers, Path nodeFolder) {
+            Access access, Credentials credentials, OpenScopes scopes, TablePointers pointers, Path nodeFolder) {
         this.pointers = pointers;
         this.nodeFolder = nodeFolder;
         this.access = access;
         this.credentials = credentials;
-        this.outcomes = outcomes;
+        this.scopes = scopes;
     }
 
     /**
@@ -192,7 +192,7 @@ public final class LakeConnectors implements Plugin {
                                 AttachedGuard.of(catalog, readOnly, access),
                                 new AttachedViews(catalog),
                                 access,
-                                outcomes));
+                                scopes));
             } catch (RuntimeException e) {
                 throw refusal(e, properties);
             }
@@ -200,7 +200,7 @@ public final class LakeConnectors implements Plugin {
     }
 
     private record Guarded(
-            Connector base, ConnectorAccessControl guard, AttachedViews views, Access access, WriteOutcomes outcomes)
+            Connector base, ConnectorAccessControl guard, AttachedViews views, Access access, OpenScopes scopes)
             implements Connector {
         @Override
         public ConnectorAccessControl getAccessControl() {
@@ -210,7 +210,12 @@ public final class LakeConnectors implements Plugin {
         /** Notes when a commit begins, so that a client is never told to repeat a write that may have happened. */
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            ConnectorMetadata metadata = outcomes.witnessingAttached(base.getMetadata(session, transaction));
+            ConnectorMetadata present = scopes.outcomes().witnessingAttached(base.getMetadata(session, transaction));
+            ConnectorMetadata metadata = session.getTraceToken()
+                    .flatMap(scopes::pinsOf)
+                    .flatMap(pins -> pins.use(views.catalog()))
+                    .map(pins -> PinnedMetadata.of(present, pins))
+                    .orElse(present);
             return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
                 // Scaling would write a small result with fewer writers. It is always off, so that each node writes the
                 // rows that it reads. Otherwise a copy starts on one node, and spreads only slowly. See
@@ -231,7 +236,7 @@ public final class LakeConnectors implements Plugin {
         @Override
         public Set<Procedure> getProcedures() {
             return base.getProcedures().stream()
-                    .map(outcomes::witnessingAttached)
+                    .map(scopes.outcomes()::witnessingAttached)
                     .collect(Collectors.toSet());
         }
 

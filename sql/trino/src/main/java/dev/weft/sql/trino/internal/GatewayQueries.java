@@ -10,6 +10,7 @@ import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RemoteFailure;
+import dev.weft.sql.spi.query.AttachedPins;
 import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.CpuBudget;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -111,7 +112,9 @@ public final class GatewayQueries implements InternalQueries {
                     .orElseThrow();
             ConnectorScope scope = (ConnectorScope) trino.getInstance(TransactionManager.class)
                     .getConnectorTransaction(session.getRequiredTransactionId(), catalog);
-            return QueryDescriber.of(analysis, constant -> analyzeConstant(session, constant), scope.frozen());
+            AttachedPins pins = session.getTraceToken().flatMap(scopes::pinsOf).orElseThrow();
+            return QueryDescriber.of(
+                    analysis, constant -> analyzeConstant(session, constant), pins.addedTo(scope.frozen()));
         });
     }
 
@@ -266,7 +269,9 @@ public final class GatewayQueries implements InternalQueries {
                 trino.getInstance(BlockEncodingSerde.class));
         DispatchQuery done = scopes.withToken(query, token -> {
             try (Registration _ = ProgressWatch.follow(() -> progressOf(token))) {
-                return client.execute(context(query, token), query.sql(), new Results(consumer));
+                DispatchQuery ended = client.execute(context(query, token), query.sql(), new Results(consumer));
+                scopes.pinsOf(token).orElseThrow().confirm();
+                return ended;
             } catch (RuntimeException e) {
                 queriesWith(token).forEach(DispatchQuery::cancel);
                 throw e;

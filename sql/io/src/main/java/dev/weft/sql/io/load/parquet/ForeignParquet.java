@@ -81,6 +81,12 @@ public final class ForeignParquet {
         types = Suppliers.memoize(() -> new ParquetTypes(footer));
     }
 
+    public long rows() {
+        return ParquetTypes.groupsWithRows(footer).stream()
+                .mapToLong(group -> group.getNum_rows())
+                .sum();
+    }
+
     public boolean hasRows() {
         return !ParquetTypes.groupsWithRows(footer).isEmpty();
     }

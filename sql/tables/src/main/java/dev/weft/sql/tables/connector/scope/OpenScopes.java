@@ -3,6 +3,7 @@ package dev.weft.sql.tables.connector.scope;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import dev.weft.cluster.base.Clock;
+import dev.weft.sql.spi.query.AttachedPins;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
@@ -19,6 +20,7 @@ public final class OpenScopes {
     private final Store store;
     private final Map<String, ConnectorScope> open = new ConcurrentHashMap<>();
     private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
+    private final Map<String, AttachedPins> pins = new ConcurrentHashMap<>();
     private final Outages outages = new Outages(Clock.SYSTEM);
     private final WriteOutcomes outcomes;
 
@@ -35,11 +37,18 @@ public final class OpenScopes {
     public <T> T withToken(InternalQuery query, Function<String, T> work) {
         String token = UUID.randomUUID().toString();
         internalQueries.put(token, query);
+        pins.put(token, new AttachedPins(query));
         try {
             return work.apply(token);
         } finally {
             internalQueries.remove(token);
+            pins.remove(token);
         }
+    }
+
+    /** The pins of the internal query for which a token stands. */
+    public Optional<AttachedPins> pinsOf(String token) {
+        return Optional.ofNullable(pins.get(token));
     }
 
     public Optional<InternalQuery> internalQuery(Optional<String> token, String user) {
