@@ -24,7 +24,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
 | [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
-| [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened |
+| [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
+| [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
 | [Searching](searching.md) | How trials share a scan, and why they are ordinary jobs |
 | [Scoring](scoring.md) | How a model that fits on no node predicts |
 

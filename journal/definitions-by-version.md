@@ -18,8 +18,7 @@ later definition, since that is what it last predicted with. Its row in `version
 Going back had to choose between the model's options and the version's. Always taking the version's would undo a rate that the user had just lowered. So
 the model keeps its own if the version's state suits them, and otherwise takes all but its rules for checking, keeping and publishing (`Model.goingOnFrom`).
 
-`ModelChanges.redefine` commits a definition and a version together. A new query, or another model's version under this name, can use it as widening does. They will
-also have to add to the provenance, date the new inputs for the rules of access, and cope with held-out rows that lack a column.
+`ModelChanges.redefine` commits a definition and a version together, for widening, refitting and promoting alike.
 
 ## Widening
 
@@ -38,3 +37,37 @@ had one fingerprint, and the predictions kept their bits.
 
 Two layers went from 100 to 800 units after 300 iterations on flights. With the default optimizer the held-out loss went on falling, from 0.4725 to 0.4716 in 50 iterations. With plain Adam, whose rate ignores the width,
 it rose from 0.4768 to 0.4802 before it fell to 0.4749. In 8 bits, new units share a segment's scale with old ones, and probabilities moved by up to 0.004.
+
+## Refitting
+
+In a week of use, a new carrier with a sixth of the rows stayed `(other)` for good, and no column could be added. The choices below were reasoned out and not measured against each other.
+
+The first layer is linear in its inputs. So if each new input is written as what was fed in its place, its weights are the same sum of old weights. One rule then covers all cases, and
+also the average, the momentum and the pending changes. Second moments copy an old row's, as in widening.
+
+| What is new | Its weights | Why not otherwise |
+|---|---|---|
+| A column | Zeros, after all old inputs, so that no bit changes | |
+| A category or a term | A copy of those of `(other)` | Zeros, which the review proposed, change the prediction for exactly the rows that the refit is for |
+| A flag for NULL | Those of the mean's two bins | A flagged NULL is in no bin, and an unflagged one was in two |
+| An embedded column or a cross | Random, since its vectors are zero | With both at zero, neither gets a gradient |
+| A class | The first class's, with a bias lower by ln 1000 | A fixed bias means nothing, since all old logits may be far below it |
+| Nothing: a column goes | Its mean's or `(other)`'s weights are added to the bias | Just leaving them out feeds a category in which no input is 1, which training never saw |
+
+Means, bounds and knots stay. New ones could be made up for only within the old bounds, and not at all for knots that move. A column under a new name is fitted afresh.
+
+**What clients hold on to** decided the rest, more than the weights did.
+
+- Views take `probabilities[2]`. A class in its sorted place would change what that means with no error, so new classes come last, and a promotion puts the other model's classes in the name's order.
+- A view has the type of `prediction`, so the label's type stays while it holds all classes.
+- A view may list its columns. Refusing the change would protect stored views but no application, and an error would stop both at the moment of publishing. So a column that a change brings is NULL where an input lacks it.
+  The price is that a misspelt name of such a column goes unnoticed by `predict`.
+
+**A cross** hashed a category's position, and new values move those of `(other)` and NULL. They now keep their codes. The vectors of `(other)` cannot be copied for a new value, since a key does not show its parts. So that refit is not published.
+
+**Held-out rows without an id** were hashed by all columns, so one more would have moved nearly all of them. They are now hashed by the columns that did so before. But rows that are alike in those then share a side, which
+holds out values and not rows. Numbering them by the new columns would move rows whenever one is appended. So if over 5% of the rows repeat, or one of those columns goes, the split is made anew, and the answer says so.
+
+The judge may now have to score a version on rows that were drawn under another definition. A feature that they lack is NULL, and a class that the version lacks has no probability.
+
+Widening had its own code for writing files. All three statements now share it, and write only the matrices that change, which for a refit are the first layer and perhaps the last.

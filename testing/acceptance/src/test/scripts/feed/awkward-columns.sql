@@ -37,7 +37,7 @@ INSERT INTO tolls SELECT km, 40, 1e6 + cost FROM tolls;
 TRAIN MODEL ac_later TO VERSION 2;
 SELECT skipped_rows, unknown_shares, not_published_because FROM system.jobs WHERE model = 'ac_later';
 > skipped_rows | unknown_shares | not_published_because
-> 1000 | {toll=0.5} | The job skipped 50.0% of the labelled rows, whose label lies far beyond all that the model was created with; mend their labels, or create the model again to learn the new range, or raise max_skipped_share
+> 1000 | {toll=0.5} | The job skipped 50.0% of the labelled rows, whose label lies far beyond all that the model was created with; mend their labels, or REFIT the model to learn the new range, or raise max_skipped_share
 
 -- Masking follows the seed and an example's place, so the weights do not depend on the nodes or on how the iterations are divided.
 CREATE VIEW keyed AS

@@ -63,7 +63,7 @@ ALTER MODEL prod DROP TAG lost;
 > ERROR: Model 'prod' has no tag 'lost'; prod.versions lists its tags
 ALTER MODEL prod DROP TAG IF EXISTS lost;
 ALTER MODEL prod ROLLBACK;
-> ERROR: line 1:18: Expected SET, PUBLISH, RESTORE VERSION, DROP TAG or DROP SCHEDULE, but found 'ROLLBACK'
+> ERROR: line 1:18: Expected SET, REFIT, PROMOTE, PUBLISH, RESTORE VERSION, DROP TAG or DROP SCHEDULE, but found 'ROLLBACK'
 SELECT * FROM TABLE(predict(model => 'prod', input => TABLE(points), version => 40, tag => 'published'));
 > ERROR: Give either a version or a tag, not both
 SELECT * FROM points FOR VERSION AS OF 'published';

@@ -39,8 +39,8 @@ import dev.weft.tensor.product.SegmentSums;
 import dev.weft.training.job.CronRunner;
 import dev.weft.training.job.ThirdCopyService;
 import dev.weft.training.job.TrainingService;
+import dev.weft.training.reshaping.ReshapingService;
 import dev.weft.training.scoring.Scorers;
-import dev.weft.training.widening.WideningService;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -107,7 +107,7 @@ final class Node implements AutoCloseable {
                 resources.threads(),
                 memory,
                 settings.directory().resolve("spill")));
-        extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
+        extensions.add(new ModelExtension(cluster, store, feed.feeds(), feed.validator(), training, access));
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
@@ -123,7 +123,7 @@ final class Node implements AutoCloseable {
                 extensions));
         own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, engine)));
         own(new ThirdCopyService(cluster, store));
-        own(new WideningService(cluster, store));
+        own(new ReshapingService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
         own(SteadyHeap.start());

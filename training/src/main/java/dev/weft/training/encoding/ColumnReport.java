@@ -26,4 +26,9 @@ public record ColumnReport(
         String all = warning.map(first -> first + ". " + more).orElse(more);
         return new ColumnReport(column, role, encoding, inputs, nullShare, otherShare, Optional.of(all), distribution);
     }
+
+    /** This report, for a column that is encoded in another way than its own fit would choose. */
+    public ColumnReport encodedAs(String words, int width) {
+        return new ColumnReport(column, role, words, width, nullShare, otherShare, warning);
+    }
 }

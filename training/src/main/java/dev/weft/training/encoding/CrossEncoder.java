@@ -33,7 +33,7 @@ public final class CrossEncoder {
         return switch (feature) {
             case Feature.Category category -> {
                 FeatureEncoder.CategoryLookup lookup = FeatureEncoder.lookup(category);
-                yield (page, row) -> lookup.position(page.column(column), row);
+                yield (page, row) -> category.codeOf(lookup.position(page.column(column), row));
             }
             case Feature.Embedded _ ->
                 (page, row) -> page.column(column).isNull(row)

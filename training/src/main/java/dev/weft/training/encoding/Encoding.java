@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 80 bytes
+ * How a model turns rows into numbers. It is fitted by {@code CREATE MODEL} or {@code REFIT}, and stored as JSON: about 80 bytes
  * for each input, so it belongs in a file rather than in the catalog.
  *
  * @param rows how many rows it was fitted to
@@ -93,6 +93,39 @@ public record Encoding(
                 holdout,
                 exampleBytes,
                 others,
+                sampleWeight,
+                exactHashes,
+                crosses);
+    }
+
+    /** This encoding with other features, and with its holdout split as theirs was. */
+    public Encoding feeding(List<Feature> others, boolean byExactHashes) {
+        return new Encoding(
+                others,
+                target,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                byExactHashes,
+                crosses);
+    }
+
+    public Encoding predicting(Optional<PredictionTarget> other) {
+        return new Encoding(
+                features,
+                other,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                reports,
                 sampleWeight,
                 exactHashes,
                 crosses);

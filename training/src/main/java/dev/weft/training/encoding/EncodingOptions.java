@@ -1,5 +1,6 @@
 package dev.weft.training.encoding;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -27,5 +28,21 @@ public record EncodingOptions(
     /** See {@link Feature.Embedded}. By default, a model that hides nothing else does not hide rare keys either. */
     public int rareRows() {
         return inputs.rareKeyRows().orElse(maskRate > 0 ? RARE_KEY_ROWS_DEFAULT : 0);
+    }
+
+    /** These options, under which just the given columns are embedded. */
+    public EncodingOptions embeddingOnly(List<String> columns) {
+        return new EncodingOptions(
+                label,
+                id,
+                regression,
+                standardize,
+                standardizeLabel,
+                extrapolateDates,
+                classWeights,
+                inputs.embedding(columns),
+                false,
+                sampleWeight,
+                maskRate);
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
@@ -227,9 +228,27 @@ public sealed interface Feature {
      *
      * @param flagsNull whether NULL has a last input of its own. Otherwise it is one of the other values
      * @param constant whether the other values count as the first, because the source had no second
+     * @param addedValues how many of the last values came after the first fit
      */
-    record Category(String column, List<String> values, boolean flagsNull, boolean constant, double maskRate)
+    record Category(
+            String column,
+            List<String> values,
+            boolean flagsNull,
+            boolean constant,
+            double maskRate,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int addedValues)
             implements Feature {
+        public Category(String column, List<String> values, boolean flagsNull, boolean constant, double maskRate) {
+            this(column, values, flagsNull, constant, maskRate, 0);
+        }
+
+        /** What stands for a position in a {@link Cross}. Added values move the positions of the others and of NULL, but not their codes. */
+        public int codeOf(int position) {
+            return position >= values.size()
+                    ? position - addedValues
+                    : position >= values.size() - addedValues ? position + 2 : position;
+        }
+
         @Override
         public int width() {
             return values.size() + (flagsNull ? 2 : 1);

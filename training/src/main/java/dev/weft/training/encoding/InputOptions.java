@@ -69,4 +69,9 @@ public record InputOptions(
                 crosses,
                 rareKeyRows);
     }
+
+    InputOptions embedding(List<String> columns) {
+        return new InputOptions(
+                columns, embeddingSize, groups, maxCategories, maxTerms, maskRate, maxBins, crosses, rareKeyRows);
+    }
 }

@@ -1,5 +1,7 @@
 package dev.weft.training.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.IntegerProducts;
@@ -33,6 +35,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param skippedRows those left out for their NULL label
      * @param extra what the program reads beside its plain features
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
+     * @param optionalColumns the SQL type of each column that the model's name did not need at some time. A client of that time does
+     *     not pass it, and it then counts as NULL
      */
     public record Inputs(
             FileRef encoding,
@@ -41,13 +45,31 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             long rows,
             long skippedRows,
             ExtraInputs extra,
-            double scanCoreSeconds) {
+            double scanCoreSeconds,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> optionalColumns) {
         public Inputs {
+            optionalColumns = ImmutableSortedMap.copyOf(
+                    Objects.requireNonNullElse(optionalColumns, Map.of()), String.CASE_INSENSITIVE_ORDER);
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 
         public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
             this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0);
+        }
+
+        public Inputs(
+                FileRef encoding,
+                int featureWidth,
+                int labelWidth,
+                long rows,
+                long skippedRows,
+                ExtraInputs extra,
+                double scanCoreSeconds) {
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Map.of());
+        }
+
+        public Inputs withOptionalColumns(Map<String, String> others) {
+            return new Inputs(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, others);
         }
 
         public double skippedShare() {
@@ -144,6 +166,10 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
         return new Model(name, id, createdAt, other, inputs);
     }
 
+    public Model withInputs(Inputs others) {
+        return new Model(name, id, createdAt, definition, others);
+    }
+
     /** This model, which keeps its name and its owner, with the definition and the encoding of another. */
     public Model definedAs(Model other) {
         return new Model(
@@ -160,8 +186,14 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      */
     public Model goingOnFrom(Model ofTheVersion) {
         Model then = definedAs(ofTheVersion);
-        return then.inputs.equals(inputs) && then.definition.canBeAlteredTo(definition)
-                ? this
-                : then.withDefinition(then.definition.altered(options().housekeepingFor(then.options())));
+        return then.inputs.encoding.equals(inputs.encoding) && then.definition.canBeAlteredTo(definition)
+                ? withInputs(then.inputs)
+                : takingOver(ofTheVersion);
+    }
+
+    /** This model with all of another's definition but the rules for checking, keeping and publishing versions. */
+    public Model takingOver(Model other) {
+        Model then = definedAs(other);
+        return then.withDefinition(then.definition.altered(options().housekeepingFor(then.options())));
     }
 }

@@ -108,6 +108,13 @@ public record ModelDefinition(
                 precisionByWidth && !changes.containsKey("precision"));
     }
 
+    /** This definition with another query and transform, and with other options for its inputs. */
+    public ModelDefinition refitted(SourceQuery query, Optional<String> selectList, Map<String, Object> changes) {
+        ModelOptions.requireRefittable(changes.keySet());
+        ModelDefinition changed = reshaped(changes);
+        return new ModelDefinition(changed.options, query, changed.program, selectList, evenTies, precisionByWidth);
+    }
+
     ModelDefinition withPrecisionByWidth(String precision) {
         return new ModelDefinition(
                 options.altered(Map.of("precision", precision)), source, program, transform, evenTies, true);

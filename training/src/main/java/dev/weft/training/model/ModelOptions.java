@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -80,6 +81,10 @@ public record ModelOptions(
             List.of("dropout"),
             HOUSEKEEPING,
             List.of("geometry", "precision"));
+
+    /** The options that a refit can change. They say how columns become inputs, and how much each row counts. */
+    private static final List<String> REFITTABLE =
+            List.of("embed", "crosses", "max_categories", "max_terms", "max_bins", "class_weights", "sample_weight");
 
     private static final List<String> NAMES = concat(
                     List.of(
@@ -274,6 +279,15 @@ public record ModelOptions(
             }
         }
         return altered;
+    }
+
+    static void requireRefittable(Set<String> names) {
+        for (String name : names) {
+            if (!REFITTABLE.contains(name)) {
+                throw invalid(
+                        "REFIT cannot change option '%s', but only these: %s", name, String.join(", ", REFITTABLE));
+            }
+        }
     }
 
     Map<String, Object> fixedValues() {

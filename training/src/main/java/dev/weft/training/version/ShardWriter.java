@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.weft.cluster.membership.Member;
 import dev.weft.executor.FrozenRows;
 import dev.weft.language.KeyedTable;
+import dev.weft.language.Slot;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
@@ -103,13 +104,20 @@ public final class ShardWriter {
         }
         runs = next;
         List<Integer> widths = table.slots().stream().map(table::widthOf).toList();
-        long name = Hashing.farmHashFingerprint64()
-                .hashString(table.slots().toString(), UTF_8)
-                .asLong();
+
         return new Written(
                 new StoredShard(table.slots(), widths, buckets, changes.storedKeys(), runs),
-                rowFingerprints * (name | 1),
+                fingerprintOf(table.slots(), rowFingerprints),
                 runs.stream().mapToInt(run -> copies.get(run.file())).min().orElse(Integer.MAX_VALUE));
+    }
+
+    /** The part that a table has in its version's fingerprint, from the sum of its rows' own. */
+    public static long fingerprintOf(List<Slot> table, long rowFingerprints) {
+        return rowFingerprints
+                * (Hashing.farmHashFingerprint64()
+                                .hashString(table.toString(), UTF_8)
+                                .asLong()
+                        | 1);
     }
 
     /**

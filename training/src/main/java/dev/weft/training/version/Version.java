@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param trend empty without a holdout, and until the first check
  * @param smoothedLoss a running average of the batches' losses up to here
  * @param heldOut empty until its job has drawn held-out rows
- * @param origin present if no iteration made it, because it was restored, cloned, widened or taken from a trial
+ * @param origin present if no iteration made it, because it was restored, cloned, reshaped or taken from a trial
  * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
  */
 public record Version(
@@ -59,6 +59,9 @@ public record Version(
             /** It was restored or cloned. */
             COPIED,
             WIDENED,
+            REFITTED,
+            /** It was another model's, whose definition came with it. */
+            PROMOTED,
             /** The version is that of a search's best trial, and so was never the model's. */
             TRIAL
         }
@@ -208,8 +211,8 @@ public record Version(
         });
     }
 
-    /** This record, for a state that has more elements. */
-    public Version enlargedBy(long addedFingerprint, long addedBytes) {
+    /** This record, for a state that has gained or lost elements. */
+    public Version changedBy(long addedFingerprint, long addedBytes) {
         return changed(copy -> {
             copy.fingerprint =
                     HexFormat.of().toHexDigits(HexFormat.fromHexDigitsToLong(fingerprint) + addedFingerprint);

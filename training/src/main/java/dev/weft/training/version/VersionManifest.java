@@ -73,6 +73,12 @@ public record VersionManifest(
         return new Manifest(children, Json.pack(this), excerpts);
     }
 
+    /** The size of the state. */
+    public long bytes() {
+        return tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum()
+                + shards.stream().mapToLong(StoredShard::bytes).sum();
+    }
+
     public List<FileRef> tileFiles() {
         return tiles.stream().map(StoredTile::file).distinct().toList();
     }

@@ -26,6 +26,7 @@ public final class StandardNetwork {
     public static final String WEIGHTS = "weights";
     public static final String BIASES = "biases";
     public static final String EMBEDDINGS = "embeddings";
+    public static final String EMBEDDING_WEIGHTS = "embedding_weights";
     public static final String LEARNING_RATE = "learning_rate";
 
     private static final double FIRST_BIAS_SCALE = 0.1;
@@ -183,7 +184,7 @@ public final class StandardNetwork {
     private void embeddingState() {
         Embedding embedding = options.embedding();
         if (embedding.inputs() > 0) {
-            trained.addAll(List.of(EMBEDDINGS, "embedding_weights"));
+            trained.addAll(List.of(EMBEDDINGS, EMBEDDING_WEIGHTS));
             define(
                     "embeddings[0][k:1...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(key_space, %d)))",
                     embedding.inputs(), embedding.size());

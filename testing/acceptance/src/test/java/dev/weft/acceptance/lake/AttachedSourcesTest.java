@@ -109,7 +109,9 @@ final class AttachedSourcesTest {
                 .contains("ice.main.trips@" + snapshot);
 
         sql.execute("DROP TABLE writer.main.trips");
-        assertThat(sql.longValue("SELECT count(prediction) FROM TABLE(predict('shaken', TABLE(trips)))"))
+        assertThat(
+                        sql.longValue(
+                                "SELECT count(prediction) FROM TABLE(predict('shaken', TABLE(SELECT *, 'zone 1' AS zone FROM trips)))"))
                 .isEqualTo(819);
     }
 
@@ -163,6 +165,12 @@ final class AttachedSourcesTest {
         assertThatThrownBy(() -> sql.run(batch)).hasMessageContaining("its file day=2/a.parquet has been changed");
         Files.delete(days.resolve("day=2/a.parquet"));
         assertThatThrownBy(() -> sql.run(batch)).hasMessageContaining("its file day=2/a.parquet has been removed");
+
+        // A refit leaves the next job all that it needs to judge its result.
+        sql.execute("ALTER MODEL listed PUBLISH");
+        sql.run("ALTER MODEL listed REFIT");
+        Files.move(days.resolve("day=2/b.parquet"), days.resolve("day=2/c.parquet"));
+        assertThat(sql.rows("TRAIN MODEL listed FOR 1 ITERATION").toString()).doesNotContain("could not be scored");
     }
 
     private static void attach(String name, String kind, String folder, String endpoint) {

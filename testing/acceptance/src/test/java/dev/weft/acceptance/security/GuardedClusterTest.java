@@ -355,6 +355,33 @@ final class GuardedClusterTest {
     }
 
     @Test
+    void aModelKeepsItsGrantsWhileOnlyItsOwnerChangesIt() {
+        Sql nils = user("nils", 1);
+        admin.execute("GRANT CREATE ON CATALOG weft TO nils");
+        String creation =
+                "CREATE MODEL %s WITH (label = 'y', batch_size = 2) AS SELECT * FROM (VALUES (1, true), (2, false)) t(x, y)";
+        nils.run(creation.formatted("upstart"));
+        admin.run(creation.formatted("veteran"));
+        admin.run("TRAIN MODEL veteran TO VERSION 1");
+        admin.execute("GRANT SELECT, SCORE, TRAIN ON MODEL veteran TO nils");
+        admin.execute("CREATE TABLE recruits AS SELECT * FROM (VALUES (1, 3, true), (2, 4, false)) t(x, z, y)");
+        admin.run("ALTER MODEL veteran REFIT AS TABLE recruits");
+
+        assertThat(nils.longValue("SELECT model_version FROM TABLE(predict('veteran', TABLE(SELECT 1 AS x)))"))
+                .isEqualTo(2);
+        denied(
+                nils,
+                "ALTER MODEL veteran REFIT",
+                "ALTER MODEL veteran PROMOTE upstart",
+                "ALTER MODEL upstart PROMOTE veteran",
+                "TABLE veteran.inputs");
+        admin.execute("GRANT SELECT ON recruits TO nils");
+        nils.run("ALTER MODEL upstart PROMOTE veteran");
+        assertThat(nils.rows("TABLE upstart.inputs")).isEqualTo(nils.rows("TABLE veteran.inputs"));
+        List.of("MODEL veteran", "MODEL upstart", "TABLE recruits").forEach(object -> admin.execute("DROP " + object));
+    }
+
+    @Test
     void eachPrivilegeOnATableAllowsItselfAlone() {
         Sql owner = ownerOf("shop");
         Sql gina = user("gina", 2);

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * @param knownCounts for each column that has a vocabulary, how often its known values occur
  */
-record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
+public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
     private static final double NULL_SHARE_MAX = 0.5;
     private static final double OTHER_SHARE_MAX = 0.1;
     private static final double CLASS_SHARE_MIN = 0.01;
@@ -139,7 +139,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
         return Optional.empty();
     }
 
-    private static String describe(Feature feature) {
+    public static String describe(Feature feature) {
         return switch (feature) {
             case Feature.Numeric numeric ->
                 describe("number", numeric.scaling())
@@ -170,6 +170,14 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
         };
     }
 
+    public static String describe(PredictionTarget target) {
+        return switch (target) {
+            case PredictionTarget.Classes classes -> "one of %d classes".formatted(classes.width());
+            case PredictionTarget.Quantity quantity ->
+                describe("quantity", quantity.scaling().orElse(Feature.Scaling.NONE));
+        };
+    }
+
     private static String flag(boolean flagsNull) {
         return flagsNull ? "; NULL is flagged" : "";
     }
@@ -190,11 +198,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
 
     private ColumnReport label(int position, PredictionTarget target) {
         double skipped = (double) profile.skippedRows() / (profile.rows() + profile.skippedRows());
-        String encoding = switch (target) {
-            case PredictionTarget.Classes classes -> "one of %d classes".formatted(classes.width());
-            case PredictionTarget.Quantity quantity ->
-                describe("quantity", quantity.scaling().orElse(Feature.Scaling.NONE));
-        };
+        String encoding = describe(target);
         return new ColumnReport(
                 column(position),
                 "label",

@@ -82,12 +82,15 @@ public final class ClusterValidator implements Validator {
     /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
     record Total(ExactSum losses, ExactSum weights) {}
 
-    private record WeightedLabels(PredictionTarget target, LabelEncoder labels, SampleWeights sampleWeights) {
+    private record WeightedLabels(PredictionTarget target, LabelEncoder labels, Optional<SampleWeights> sampleWeights) {
         WeightedLabels(Encoding encoding, List<SourceColumn> columns) {
             this(
                     encoding.target().orElseThrow(),
                     new LabelEncoder(encoding.target().orElseThrow(), columns),
-                    new SampleWeights(encoding, columns));
+                    encoding.sampleWeight()
+                            .filter(name ->
+                                    columns.stream().map(SourceColumn::name).anyMatch(name::equalsIgnoreCase))
+                            .map(_ -> new SampleWeights(encoding, columns)));
         }
 
         double label(StoredRows rows, int row) {
@@ -95,9 +98,10 @@ public final class ClusterValidator implements Validator {
         }
 
         double weight(StoredRows rows, int row) {
+            double label = label(rows, row);
             return (double) rows.copies()[row]
-                    * sampleWeights.of(rows.page(), row)
-                    * Metrics.classWeight(target, label(rows, row));
+                    * sampleWeights.map(weights -> weights.of(rows.page(), row)).orElse(1f)
+                    * (label == LabelEncoder.UNKNOWN_CLASS ? 1 : Metrics.classWeight(target, label));
         }
     }
 
@@ -271,9 +275,15 @@ public final class ClusterValidator implements Validator {
         var labels = new WeightedLabels(scorer.encoding(), scoring.columns);
         double quantile = scoring.subject.model().options().quantile();
         Total total = new Total(new ExactSum(), new ExactSum());
-        scorer.score(new FeatureEncoder(scorer.encoding(), scoring.columns), rows.page(), (row, prediction) -> {
+        var features = FeaturesAtHand.of(scorer.encoding(), scoring.columns, rows.page());
+        scorer.score(new FeatureEncoder(scorer.encoding(), features.columns()), features.page(), (row, prediction) -> {
             double weight = labels.weight(rows, row);
-            total.losses.addProduct(Metrics.lossOf(target, quantile, labels.label(rows, row), prediction), weight);
+            double label = labels.label(rows, row);
+            // A version from before a class was added gives that no probability.
+            double loss = label == LabelEncoder.UNKNOWN_CLASS
+                    ? Metrics.lossOf(target, quantile, 0, new double[1])
+                    : Metrics.lossOf(target, quantile, label, prediction);
+            total.losses.addProduct(loss, weight);
             total.weights.add(weight);
         });
         return total;

@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
@@ -9,6 +8,7 @@ import dev.weft.training.input.FeedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Says on which side of a holdout a row is. No row may ever change sides. A stored model without exact hashes was split by
@@ -22,6 +22,7 @@ final class HoldoutSides {
     private final Holdout holdout;
     private final boolean exactHashes;
     private final int idColumn;
+    private final int[] hashed;
     private final Optional<SourceColumn> rounded;
 
     /** @param idColumn its position, or -1 */
@@ -29,6 +30,11 @@ final class HoldoutSides {
         this.holdout = holdout;
         this.exactHashes = exactHashes;
         this.idColumn = idColumn;
+        hashed = holdout.columns().isEmpty()
+                ? IntStream.range(0, columns.size()).toArray()
+                : holdout.columns().stream()
+                        .mapToInt(name -> SourceColumn.positionOf(name, columns))
+                        .toArray();
         rounded = columns.stream().filter(this::wasRounded).findFirst();
         if (idColumn >= 0 && wasRounded(columns.get(idColumn))) {
             throw refusalOf(columns.get(idColumn));
@@ -48,8 +54,8 @@ final class HoldoutSides {
             throw refusalOf(rounded.get());
         }
         long content = 0;
-        for (Cells column : page.columns()) {
-            content = RowHashes.combine(content, column.hash(row));
+        for (int column : hashed) {
+            content = RowHashes.combine(content, page.column(column).hash(row));
         }
         boolean heldOut = holdout.takes(page.ofThisCopy(content, row));
         if (!exactHashes && heldOut != holdout.takes(content)) {

@@ -359,8 +359,14 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             return scansAllRows() ? lossOfAllRows(recipe, version) : loss(version, tonight);
         }
 
+        /** A published version of another encoding may have another query, and so is compared on the drawn rows. */
         private boolean scansAllRows() {
-            return model.options().validation().orElseThrow().scansForEachCheck();
+            return model.options().validation().orElseThrow().scansForEachCheck()
+                    && Versions.published(snapshot, model).stream()
+                            .allMatch(published -> definedFor(published)
+                                    .inputs()
+                                    .encoding()
+                                    .equals(model.inputs().encoding()));
         }
 
         private Optional<String> objectionToDecline(Version result, float decline) {

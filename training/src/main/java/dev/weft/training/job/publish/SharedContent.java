@@ -18,7 +18,6 @@ import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
-import dev.weft.training.version.VersionPart;
 import dev.weft.training.version.Versions;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,27 +67,21 @@ public record SharedContent(Store store) {
     }
 
     /**
-     * The next version of a model, with new files of tiles that hold all of the latest version's elements, and more. It shares the keyed tables.
+     * The next version of a model, whose content was made from that of its latest version, or of another model's.
      *
      * @param model as it is defined for the new version
+     * @param made the record of that version, with the fingerprint, the size and the copies of the new content
      */
-    public Version widened(
-            Snapshot snapshot,
-            Model model,
-            Version latest,
-            List<VersionPart> parts,
-            long addedFingerprint,
-            Lease lease) {
-        long number = numberOfRestored(snapshot, model, latest);
-        VersionManifest narrow = VersionManifest.read(store, latest.manifest());
-        VersionManifest wide = VersionManifest.of(VersionPart.tilesOf(parts), narrow.shards(), narrow.history());
-        CoverageCheck.check(model.program().step(number), wide.tiles());
-        int copies = parts.stream().mapToInt(VersionPart::minCopies).reduce(latest.minCopies(), Math::min);
+    public Version reshaped(
+            Snapshot snapshot, Model model, Version made, Version.Origin origin, VersionManifest content, Lease lease) {
+        boolean isFirst = Versions.latest(snapshot, model).isEmpty();
+        long number = isFirst ? made.number() : numberOfRestored(snapshot, model, made);
+        requireFitFor(number, model, made, content);
+        CoverageCheck.checkKeyed(model.program().keyedTables(), content);
         return recorded(
-                latest.copiedAs(number, Version.NO_JOB, model.name(), Version.Origin.Kind.WIDENED)
-                        .enlargedBy(addedFingerprint, bytesOfTiles(wide) - bytesOfTiles(narrow)),
-                wide,
-                copies,
+                made.copiedAs(number, Version.NO_JOB, origin.model(), origin.kind()),
+                isFirst ? content : content.withHistory(latestHistory(snapshot, model, lease)),
+                made.minCopies(),
                 lease);
     }
 
@@ -123,10 +116,6 @@ public record SharedContent(Store store) {
                     "Version %d cannot be restored: as version %d it would predict otherwise, since the program's PREDICT depends on the iteration; CLONE keeps its number",
                     original.number(), number);
         }
-    }
-
-    private static long bytesOfTiles(VersionManifest content) {
-        return content.tiles().stream().mapToLong(tile -> tile.rect().bytes()).sum();
     }
 
     private Version recorded(Version version, VersionManifest content, int copiesOfState, Lease lease) {

@@ -29,6 +29,11 @@ import java.util.function.UnaryOperator;
 public record VersionCommands(ClusterNode cluster, Store store) {
     /** Commits an old version's content as the next version, and publishes that. */
     public void restore(ModelRef wanted, VersionSelector selector) {
+        restore(wanted, selector, UnaryOperator.identity());
+    }
+
+    /** Does the same, with a change to the old version's recipe that leaves its predictions as they are. */
+    public void restore(ModelRef wanted, VersionSelector selector, UnaryOperator<TrainingRecipe> adapted) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
@@ -38,7 +43,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                         "%s, and a restore would publish it; CLONE that version to train on from it",
                         flaw.of(original.number()));
             });
-            TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
+            TrainingRecipe recipe = adapted.apply(Versions.recipeOf(pin.snapshot(), model, original));
             try (OpenLease open = store.openLease("RESTORE VERSION of model " + model.name())) {
                 Version restored = new SharedContent(store)
                         .restored(

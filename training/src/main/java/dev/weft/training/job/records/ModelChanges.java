@@ -14,6 +14,7 @@ import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
@@ -79,13 +80,19 @@ public final class ModelChanges {
     }
 
     /**
-     * Gives a model another definition, and a next version that suits it and predicts as the latest does. That is published if the
-     * latest is. The caller must have heard from a majority of this snapshot's members since the version's files were synced.
+     * Gives a model another definition, and a next version that suits it. The caller must have heard from a majority of this
+     * snapshot's members since the version's files were synced.
      *
-     * @param recipe defines the new version, and follows the one that it was made from
+     * @param recipe defines the new version, and follows the one that was the latest when it was made
+     * @param publishes is told whether that one is published, and says whether the new one is
      */
     public static Transaction.Builder redefine(
-            Snapshot snapshot, Model seen, Model next, TrainingRecipe recipe, Version version) {
+            Snapshot snapshot,
+            Model seen,
+            Model next,
+            TrainingRecipe recipe,
+            Version version,
+            Predicate<Boolean> publishes) {
         checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
         requireAsSeen(snapshot, seen);
         Transaction.Builder transaction =
@@ -96,13 +103,21 @@ public final class ModelChanges {
                     "Model '%s' got another version meanwhile; nothing was changed".formatted(seen.name()));
         }
         var edit = new VersionEdit(transaction, next).append(recipe, version);
-        if (Tags.of(snapshot, seen).published().equals(Optional.of(recipe.after())) && !version.isUntrained()) {
+        if (publishes.test(Tags.of(snapshot, seen).published().equals(Optional.of(recipe.after())))
+                && !version.isUntrained()) {
             edit.publish(version.number());
         }
         return Models.put(edit.apply(), next);
     }
 
-    private static void requireAsSeen(Snapshot snapshot, Model seen) {
+    /** Gives another definition to a model that has no version. */
+    public static Transaction.Builder redefineUntrained(Snapshot snapshot, Model seen, Model next) {
+        requireAsSeen(snapshot, seen);
+        requireUntrained(snapshot, seen);
+        return alter(snapshot, next);
+    }
+
+    public static void requireAsSeen(Snapshot snapshot, Model seen) {
         if (!Models.get(snapshot, seen.name()).equals(seen)) {
             throw new ModelException(
                     ModelException.Reason.BUSY, "Model '%s' was changed meanwhile; try again".formatted(seen.name()));

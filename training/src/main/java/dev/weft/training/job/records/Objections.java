@@ -46,7 +46,7 @@ final class Objections {
             boolean amounts = model.options().task() == Task.REGRESSION;
             return Optional.of(String.format(
                     Locale.ROOT,
-                    "The job skipped %.1f%% of the labelled rows, %s; mend their labels, or create the model again to learn the new %s, or raise max_skipped_share",
+                    "The job skipped %.1f%% of the labelled rows, %s; mend their labels, or REFIT the model to learn the new %s, or raise max_skipped_share",
                     100 * unknown,
                     amounts
                             ? "whose label lies far beyond all that the model was created with"

@@ -29,11 +29,11 @@ public final class SourceStatements {
                 .reading(Json.read(source.snapshot(), FrozenTables.class));
     }
 
-    static String quoted(List<String> names) {
+    public static String quoted(List<String> names) {
         return names.stream().map(SourceStatements::quoted).collect(Collectors.joining(", "));
     }
 
-    static String quoted(String name) {
+    public static String quoted(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

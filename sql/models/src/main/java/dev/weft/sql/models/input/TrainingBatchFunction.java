@@ -74,17 +74,17 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
             Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.BATCHES);
-            Encoding.Id id = model.encoding(store)
-                    .id()
-                    .orElseThrow(() -> ModelException.invalid(
-                            "Model '%s' has no id option, so its batches cannot be listed", model.name()));
+
             Long iteration = Arguments.value(arguments, ITERATION, Long.class).orElse(null);
             TrainingRecipe recipe = Optional.ofNullable(iteration)
                     .filter(number -> number >= 1)
                     .flatMap(number -> Versions.recipe(snapshot, model, number))
-                    .orElseThrow(() -> ModelException.invalid(
-                            "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept",
-                            model.name(), iteration));
+                    .orElseThrow(() -> model.options().id().isEmpty()
+                            ? withoutId(model)
+                            : ModelException.invalid(
+                                    "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept",
+                                    model.name(), iteration));
+            Encoding.Id id = recipe.model().encoding(store).id().orElseThrow(() -> withoutId(model));
             Permissions.require(
                     !access.enforced()
                             || access.permissions(session.getUser(), StatementScope.of(transaction))
@@ -101,6 +101,10 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
     @Override
     protected TableFunctionProcessorProvider processors(Handle handle) {
         return Processors.ofParts(_ -> new Processor(handle));
+    }
+
+    private static ModelException withoutId(Model model) {
+        return ModelException.invalid("Model '%s' has no id option, so its batches cannot be listed", model.name());
     }
 
     private Page list(Handle handle) {

@@ -20,8 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-/** What the scoring functions need from the engine, which starts after they are made. */
-final class EngineServices {
+/** What scoring and the statements about models need from the engine, which starts after they are made. */
+public final class EngineServices {
     private static final int SOURCES_KEPT = 32;
 
     private final Cache<FrozenQuery, List<ColumnMetadata>> columns =
@@ -32,15 +32,15 @@ final class EngineServices {
     private volatile InternalQueries queries;
     private volatile RowExpressions expressions;
 
-    EngineServices(Store store) {
+    public EngineServices(Store store) {
         this.store = store;
     }
 
-    void connect(InternalQueries queries) {
+    public void connect(InternalQueries queries) {
         this.queries = queries;
     }
 
-    void connect(RowExpressions expressions) {
+    public void connect(RowExpressions expressions) {
         this.expressions = expressions;
     }
 
@@ -50,7 +50,7 @@ final class EngineServices {
     }
 
     /** The columns that a model's query had for one job, whatever has become of its tables. This works only on a gateway. */
-    List<ColumnMetadata> columnsOf(TrainingRecipe recipe) {
+    public List<ColumnMetadata> columnsOf(TrainingRecipe recipe) {
         FrozenQuery source = sourceOf(recipe);
         List<ColumnMetadata> known = columns.getIfPresent(source);
         if (known == null) {
@@ -90,7 +90,11 @@ final class EngineServices {
         return recipe.source().running(recipe.model().definition().source());
     }
 
-    RowExpressions expressions() {
+    public InternalQueries queries() {
+        return queries;
+    }
+
+    public RowExpressions expressions() {
         return expressions;
     }
 }

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How a scoring function gets a model's columns from its input. It travels in the function's handle.
@@ -33,10 +34,16 @@ import java.util.stream.IntStream;
  * @param read the columns that it takes from the input
  * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read, converted
  * @param conversion the select list that gives the columns that are read the types that training had; empty if none is needed
+ * @param converted the names of that list's columns. It has a NULL for each optional column that the input lacks
  * @param startMillis of the statement
  */
 public record ScoringInput(
-        InputColumns read, InputColumns derived, String conversion, long startMillis, AuthorsSettings authors) {
+        InputColumns read,
+        InputColumns derived,
+        String conversion,
+        List<String> converted,
+        long startMillis,
+        AuthorsSettings authors) {
     /**
      * @param names of the model's columns that the function needs
      * @param recipe that made the version which scores
@@ -52,16 +59,24 @@ public record ScoringInput(
         Instant start = client.getStart();
         Function<List<String>, AuthorsSettings> authors = read ->
                 AuthorsSettings.against(client, model.definition(), read, () -> engine.settingsReadBy(recipe.get()));
-        if (model.definition().transform().isEmpty()) {
-            InputColumns columns = InputColumns.select(argument, names);
-            requireNoOtherUnnamed(argument, columns);
-            return converted(columns, FittedTypes.of(encoding), engine, start, authors.apply(names));
-        }
         List<ColumnMetadata> all = Streams.mapWithIndex(
                         argument.getRowType().getFields().stream(),
                         (field, position) ->
                                 new ColumnMetadata(field.getName().orElse("_col" + position), field.getType()))
                 .toList();
+        Map<String, String> lacking = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        lacking.putAll(model.inputs().optionalColumns());
+        all.forEach(column -> lacking.remove(column.getName()));
+        List<ColumnMetadata> absent = lacking.entrySet().stream()
+                .map(column -> new ColumnMetadata(column.getKey(), engine.type(column.getValue())))
+                .toList();
+        if (model.definition().transform().isEmpty()) {
+            List<String> present =
+                    names.stream().filter(name -> !lacking.containsKey(name)).toList();
+            InputColumns columns = InputColumns.select(argument, present);
+            requireNoOtherUnnamed(argument, columns);
+            return converted(columns, absent, names, FittedTypes.of(encoding), engine, start, authors.apply(present));
+        }
         Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         engine.columnsOf(recipe.get()).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
@@ -69,7 +84,7 @@ public record ScoringInput(
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, model, names, engine.expressions(), start, authors);
+            return transformed(conversions, absent, model, names, engine.expressions(), start, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -82,6 +97,8 @@ public record ScoringInput(
     /** Converts those columns whose values would otherwise mean something else than they did in training. */
     private static ScoringInput converted(
             InputColumns read,
+            List<ColumnMetadata> absent,
+            List<String> names,
             Map<String, String> fitted,
             EngineServices engine,
             Instant start,
@@ -100,15 +117,28 @@ public record ScoringInput(
                 })
                 .toList();
         List<Type> types = conversions.stream().map(InputConversion::trained).toList();
-        String selectList = types.equals(read.types())
-                ? ""
-                : conversions.stream().map(InputConversion::selectItem).collect(Collectors.joining(", "));
-        return new ScoringInput(
-                read,
-                new InputColumns(read.names(), types, read.positions()),
-                selectList,
-                start.toEpochMilli(),
-                authors);
+        if (absent.isEmpty() && types.equals(read.types())) {
+            return new ScoringInput(read, read, "", List.of(), start.toEpochMilli(), authors);
+        }
+        Map<String, Type> typeOf = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Streams.forEachPair(read.names().stream(), types.stream(), typeOf::put);
+        absent.forEach(column -> typeOf.put(column.getName(), column.getType()));
+        var derived = new InputColumns(
+                names,
+                names.stream().map(typeOf::get).toList(),
+                IntStream.range(0, names.size()).boxed().toList());
+        return new ScoringInput(read, derived, selectList(conversions, absent), names, start.toEpochMilli(), authors);
+    }
+
+    private static String selectList(List<InputConversion> read, List<ColumnMetadata> absent) {
+        return Stream.concat(
+                        read.stream().map(InputConversion::selectItem),
+                        absent.stream()
+                                .map(column -> "CAST(NULL AS %s) AS %s"
+                                        .formatted(
+                                                column.getType().getDisplayName(),
+                                                SourceStatements.quoted(column.getName()))))
+                .collect(Collectors.joining(", "));
     }
 
     /** A column without a name is found by its position, which is safe only while the input has no others of that kind. */
@@ -127,6 +157,7 @@ public record ScoringInput(
 
     private static ScoringInput transformed(
             List<InputConversion> all,
+            List<ColumnMetadata> absent,
             Model model,
             List<String> names,
             RowExpressions expressions,
@@ -135,12 +166,18 @@ public record ScoringInput(
         RowExpressions.Projection projection = expressions.compile(
                 model.definition().transform().orElseThrow(),
                 names,
-                all.stream()
-                        .map(column -> new ColumnMetadata(column.given().getName(), column.trained()))
+                Stream.concat(
+                                all.stream()
+                                        .map(column -> new ColumnMetadata(
+                                                column.given().getName(), column.trained())),
+                                absent.stream())
                         .toList(),
                 SourceStatements.settings(model.definition().source(), start));
+        List<Integer> given = projection.columnsRead().stream()
+                .filter(position -> position < all.size())
+                .toList();
         // A table function has to read some column, even if all its expressions are constant.
-        List<Integer> positions = projection.columnsRead().isEmpty() ? List.of(0) : projection.columnsRead();
+        List<Integer> positions = given.isEmpty() ? List.of(0) : given;
         List<InputConversion> read = positions.stream().map(all::get).toList();
         List<String> namesRead =
                 read.stream().map(column -> column.given().getName()).toList();
@@ -153,7 +190,9 @@ public record ScoringInput(
                         names,
                         projection.types(),
                         IntStream.range(0, names.size()).boxed().toList()),
-                read.stream().map(InputConversion::selectItem).collect(Collectors.joining(", ")),
+                selectList(read, absent),
+                Stream.concat(namesRead.stream(), absent.stream().map(ColumnMetadata::getName))
+                        .toList(),
                 start.toEpochMilli(),
                 authors.apply(namesRead));
     }
@@ -167,17 +206,16 @@ public record ScoringInput(
             return UnaryOperator.identity();
         }
         var settings = SourceStatements.settings(model.definition().source(), Instant.ofEpochMilli(startMillis));
-        var converted = expressions.compile(conversion, read.names(), readAs(read.types()), settings);
+        var first = expressions.compile(conversion, converted, columns(read.names(), read.types()), settings);
         if (model.definition().transform().isEmpty()) {
-            return converted.function()::apply;
+            return first.function()::apply;
         }
         var transformed = expressions.compile(
-                model.definition().transform().get(), derived.names(), readAs(converted.types()), settings);
-        return page -> transformed.function().apply(converted.function().apply(page));
+                model.definition().transform().get(), derived.names(), columns(converted, first.types()), settings);
+        return page -> transformed.function().apply(first.function().apply(page));
     }
 
-    private List<ColumnMetadata> readAs(List<Type> types) {
-        return Streams.zip(read.names().stream(), types.stream(), ColumnMetadata::new)
-                .toList();
+    private static List<ColumnMetadata> columns(List<String> names, List<Type> types) {
+        return Streams.zip(names.stream(), types.stream(), ColumnMetadata::new).toList();
     }
 }

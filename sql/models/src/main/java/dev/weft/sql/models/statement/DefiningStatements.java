@@ -11,15 +11,12 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Step;
-import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.models.syntax.ModelStatement.IfExists;
 import dev.weft.sql.models.tables.InputColumnRow;
 import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
-import dev.weft.sql.spi.query.InternalQueries;
-import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
@@ -44,11 +41,11 @@ import dev.weft.training.model.ModelOptions;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
+import dev.weft.training.reshaping.Redefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
-import dev.weft.training.widening.Widener;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -57,8 +54,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
@@ -73,37 +68,27 @@ final class DefiningStatements {
     private final Catalog catalog;
     private final Store store;
     private final VersionCommands versions;
-    private final Widener widener;
+    private final ClusterNode cluster;
     private final ClusterPlanner planner;
-    private final Feeds feeds;
+    private final Sources sources;
     private final Access access;
     private final PlanningLimits limits;
-    private volatile InternalQueries queries;
-    private volatile RowExpressions expressions;
 
     DefiningStatements(
             ClusterNode cluster,
             Store store,
-            Feeds feeds,
+            Sources sources,
             ClusterPlanner planner,
             Access access,
             PlanningLimits limits) {
-        this.widener = new Widener(cluster, store);
+        this.cluster = cluster;
         this.planner = planner;
         this.limits = limits;
         this.access = access;
         this.catalog = cluster.catalog();
         this.versions = new VersionCommands(cluster, store);
         this.store = store;
-        this.feeds = feeds;
-    }
-
-    void connect(InternalQueries queries) {
-        this.queries = queries;
-    }
-
-    void connect(RowExpressions expressions) {
-        this.expressions = expressions;
+        this.sources = sources;
     }
 
     List<List<Object>> create(ModelStatement.CreateModel create, Context context) {
@@ -122,8 +107,8 @@ final class DefiningStatements {
         if (!isWanted(create.model(), create.ifExists(), context, before)) {
             return List.of();
         }
-        FrozenQuery frozen = freeze(definition, before, create.query());
-        Feeds.Fitted fitted = feeds.fit(frozen, definition.options().encoding());
+        FrozenQuery frozen = sources.freeze(definition, before, Optional.of(create.query()));
+        Feeds.Fitted fitted = sources.feeds().fit(frozen, definition.options().encoding());
         Encoding encoding = (create.options().containsKey("task")
                         ? fitted.encoding()
                         : NumericLabels.checked(fitted.encoding()))
@@ -228,7 +213,14 @@ final class DefiningStatements {
             case ModelStatement.SetTag set -> versions.tag(model, set.tag(), set.version());
             case ModelStatement.DropTag drop -> versions.untag(model, drop.tag(), drop.ifExists());
             case ModelStatement.Publish publish -> versions.publish(model, publish.version());
-            case ModelStatement.RestoreVersion restore -> versions.restore(model, restore.version());
+            case ModelStatement.RestoreVersion restore -> {
+                Snapshot seen = context.scope().snapshot();
+                versions.restore(
+                        model,
+                        restore.version(),
+                        recipe -> recipe.withModel(
+                                recipe.model().withInputs(sources.inputsAfter(seen, model.get(seen), recipe))));
+            }
         }
         return List.of();
     }
@@ -262,62 +254,7 @@ final class DefiningStatements {
         return existing.isEmpty() || ifExists == IfExists.REPLACE;
     }
 
-    /** The query is checked by itself first, so that a mistake in it is not blamed on the options that wrap it. */
-    private FrozenQuery freeze(ModelDefinition definition, Snapshot snapshot, Excerpt written) {
-        FrozenQuery plain = freeze(definition.source(), snapshot, written);
-        if (definition.trainingSource().equals(definition.source())) {
-            return plain;
-        }
-        within(
-                "the condition of option 'holdout'",
-                () -> feeds.freeze(definition.transforming(Optional.empty()).heldOutSource(), snapshot));
-        return within("TRANSFORM", () -> {
-            FrozenQuery transformed = feeds.freeze(definition.trainingSource(), snapshot);
-            definition.transform().ifPresent(selectList -> requireRowByRow(selectList, definition, snapshot));
-            return transformed;
-        });
-    }
-
-    /**
-     * Refuses a TRANSFORM with aggregates, windows or subqueries. A query may have those in its select list, but
-     * scoring could not repeat them.
-     */
-    private void requireRowByRow(String selectList, ModelDefinition definition, Snapshot snapshot) {
-        Function<SourceQuery, List<ColumnMetadata>> columnsOf = query -> queries.describe(
-                        SourceStatements.of(query, Instant.now()).at(snapshot))
-                .columns();
-        List<String> derived = columnsOf.apply(definition.trainingSource()).stream()
-                .map(ColumnMetadata::getName)
-                .toList();
-        expressions.compile(
-                selectList,
-                derived,
-                columnsOf.apply(definition.source()),
-                SourceStatements.settings(definition.source(), Instant.now()));
-    }
-
-    private static <T> T within(String part, Supplier<T> check) {
-        try {
-            return check.get();
-        } catch (TrinoException e) {
-            throw new TrinoException(
-                    e::getErrorCode, Optional.empty(), "In %s: %s".formatted(part, e.getRawMessage()), e);
-        }
-    }
-
-    /**
-     * Freezes the model's query. A mistake is reported at its place in the whole statement, rather than in the query.
-     */
-    private FrozenQuery freeze(SourceQuery query, Snapshot snapshot, Excerpt written) {
-        try {
-            return feeds.freeze(query, snapshot);
-        } catch (TrinoException e) {
-            Optional<Location> location = e.getLocation().map(at -> written.locate(at.lineNumber(), at.columnNumber()));
-            throw new TrinoException(e::getErrorCode, location, e.getRawMessage(), e);
-        }
-    }
-
-    private static Model check(Model model, Optional<Excerpt> written) {
+    static Model check(Model model, Optional<Excerpt> written) {
         bind(model, written);
         checkValidation(model);
         ModelTables.checkNames(model);
@@ -361,7 +298,9 @@ final class DefiningStatements {
         if (!hiddenOf(wanted).equals(hiddenOf(seen))
                 && Versions.latest(context.scope().snapshot(), seen).isPresent()) {
             planner.checkTrainable(wanted, 0);
-            widener.widen(seen, wanted);
+            try (var change = new Redefinition(cluster, store, seen)) {
+                change.widen(wanted);
+            }
             return List.of();
         }
         catalog.update(snapshot -> {

@@ -21,6 +21,7 @@ import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Validator;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,8 @@ public final class ModelExtension implements Extension {
     }
 
     private final DefiningStatements defining;
+    private final ChangingStatements changing;
+    private final Sources sources;
     private final TrainingStatements trainingStatements;
     private final ScheduleStatements schedules;
     private final Explanations explanations;
@@ -61,10 +64,17 @@ public final class ModelExtension implements Extension {
     private final ModelGuard guard;
 
     public ModelExtension(
-            ClusterNode cluster, Store store, Feeds feeds, TrainingService trainingService, Access access) {
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            TrainingService trainingService,
+            Access access) {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
-        this.defining = new DefiningStatements(cluster, store, feeds, trainingService.layouts(), access, limits);
+        this.sources = new Sources(store, feeds);
+        this.defining = new DefiningStatements(cluster, store, sources, trainingService.layouts(), access, limits);
+        this.changing = new ChangingStatements(cluster, store, sources, validator, trainingService.layouts(), limits);
         this.trainingStatements = new TrainingStatements(trainingService, limits, guard);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);
@@ -79,13 +89,16 @@ public final class ModelExtension implements Extension {
     private Command guarded(ModelStatement statement) {
         ModelCommand command = commandFor(statement);
         Command.Weight weight = switch (statement) {
-            case ModelStatement.CreateModel _, ModelStatement.Explain _ -> Command.Weight.SCANNING;
+            case ModelStatement.CreateModel _, ModelStatement.RefitModel _, ModelStatement.Explain _ ->
+                Command.Weight.SCANNING;
             case ModelStatement.Train _ -> Command.Weight.WAITING;
             default -> Command.Weight.BRIEF;
         };
         boolean isUpdate = statement instanceof ModelStatement.CreateModel
                 || (statement instanceof ModelStatement.CloneModel
                         && !command.columns().isEmpty())
+                || statement instanceof ModelStatement.RefitModel
+                || statement instanceof ModelStatement.PromoteModel
                 || statement instanceof ModelStatement.Train
                 || statement instanceof ModelStatement.StopTraining;
         boolean onlyReads = switch (statement) {
@@ -115,6 +128,10 @@ public final class ModelExtension implements Extension {
                 new ModelCommand(List.of(), context -> defining.alterVersions(alter, context));
             case ModelStatement.AlterModel alter ->
                 new ModelCommand(List.of(), context -> defining.alter(alter, context));
+            case ModelStatement.RefitModel refit ->
+                new ModelCommand(ChangingStatements.RESULT, context -> changing.refit(refit, context));
+            case ModelStatement.PromoteModel promote ->
+                new ModelCommand(ChangingStatements.RESULT, context -> changing.promote(promote, context));
             case ModelStatement.DropModel drop -> new ModelCommand(List.of(), context -> defining.drop(drop, context));
             case ModelStatement.SetSchedule set -> new ModelCommand(List.of(), context -> schedules.set(set, context));
             case ModelStatement.DropSchedule drop ->
@@ -139,11 +156,11 @@ public final class ModelExtension implements Extension {
 
     @Override
     public void nodeStarted(RowExpressions expressions) {
-        defining.connect(expressions);
+        sources.engine().connect(expressions);
     }
 
     @Override
     public void gatewayStarted(InternalQueries queries) {
-        defining.connect(queries);
+        sources.engine().connect(queries);
     }
 }

@@ -42,15 +42,13 @@ record ModelGuard(Access access) {
             case ModelStatement.CreateModel create -> checkCreator(permissions, create.model(), create.ifExists());
             case ModelStatement.CloneModel clone -> {
                 checkCreator(permissions, clone.model(), clone.ifExists());
-                // A clone would show its owner the original's weights, encoding and definition, so they must be allowed
-                // to read all three.
-                check(
-                        permissions,
-                        clone.original(),
-                        "clone",
-                        object -> permissions.may(Privilege.SELECT, object)
-                                && permissions.seesSourceOf(Models.get(permissions.snapshot(), clone.original())));
+                checkCopier(permissions, clone.original(), "clone");
             }
+            case ModelStatement.PromoteModel promote -> {
+                check(permissions, promote.model(), "alter", permissions::manages);
+                checkCopier(permissions, promote.candidate(), "promote");
+            }
+            case ModelStatement.RefitModel refit -> check(permissions, refit.model(), "alter", permissions::manages);
             case ModelStatement.AlterVersions alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.AlterModel alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.DropModel drop -> check(permissions, drop.model(), "drop", permissions::manages);
@@ -107,6 +105,16 @@ record ModelGuard(Access access) {
         if (ifExists == ModelStatement.IfExists.REPLACE) {
             check(permissions, model, "replace", permissions::manages);
         }
+    }
+
+    /** A copy would show its owner the original's weights, encoding and definition, so they must be allowed to read all three. */
+    private static void checkCopier(Permissions permissions, String original, String verb) {
+        check(
+                permissions,
+                original,
+                verb,
+                object -> permissions.may(Privilege.SELECT, object)
+                        && permissions.seesSourceOf(Models.get(permissions.snapshot(), original)));
     }
 
     private static void checkTrainer(Permissions permissions, String model) {

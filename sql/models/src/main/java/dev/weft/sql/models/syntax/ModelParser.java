@@ -89,17 +89,31 @@ public final class ModelParser {
             options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
             return new ModelStatement.CloneModel(model, ifExists, options, original, version);
         }
-        Optional<Excerpt> transform = Optional.empty();
-        if (tokens.accept("TRANSFORM", "(")) {
-            transform = Optional.of(tokens.excerpt("a list of expressions", ")"));
-            tokens.expect(")");
-            options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
-        }
+        Optional<Excerpt> transform = transform();
+        options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
         tokens.expect("AS");
         Excerpt query = tokens.excerpt("a query", "USING", "RECURSIVE");
         Optional<Excerpt> program =
                 tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
         return new ModelStatement.CreateModel(model, ifExists, options, transform, query, program);
+    }
+
+    private Optional<Excerpt> transform() {
+        if (!tokens.accept("TRANSFORM", "(")) {
+            return Optional.empty();
+        }
+        Excerpt selectList = tokens.excerpt("a list of expressions", ")");
+        tokens.expect(")");
+        return Optional.of(selectList);
+    }
+
+    private ModelStatement refit(String model) {
+        Map<String, Object> options = tokens.accept("WITH") ? options() : Map.of();
+        Optional<Excerpt> transform = transform();
+        options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
+        Optional<Excerpt> query =
+                tokens.accept("AS") ? Optional.of(tokens.excerpt("a query", "USING", "RECURSIVE")) : Optional.empty();
+        return new ModelStatement.RefitModel(model, options, transform, query);
     }
 
     private ModelStatement alter(String model) {
@@ -123,8 +137,15 @@ public final class ModelParser {
             tokens.expect("VERSION");
             return new ModelStatement.RestoreVersion(model, version());
         }
+        if (tokens.accept("REFIT")) {
+            return refit(model);
+        }
+        if (tokens.accept("PROMOTE")) {
+            return new ModelStatement.PromoteModel(
+                    model, model(), tokens.accept("FOR", "VERSION", "AS", "OF") ? version() : VersionSelector.LATEST);
+        }
         if (!tokens.accept("SET")) {
-            throw tokens.expected("SET, PUBLISH, RESTORE VERSION, DROP TAG or DROP SCHEDULE");
+            throw tokens.expected("SET, REFIT, PROMOTE, PUBLISH, RESTORE VERSION, DROP TAG or DROP SCHEDULE");
         }
         if (!tokens.accept("SCHEDULE")) {
             return new ModelStatement.AlterModel(model, tokens.peek().is("(") ? options() : properties());

@@ -38,6 +38,12 @@ public sealed interface ModelStatement {
 
     record AlterModel(String model, Map<String, Object> options) implements ModelStatement {}
 
+    /** What the statement leaves out stays as it is. */
+    record RefitModel(String model, Map<String, Object> options, Optional<Excerpt> transform, Optional<Excerpt> query)
+            implements ModelStatement {}
+
+    record PromoteModel(String model, String candidate, VersionSelector version) implements ModelStatement {}
+
     record DropModel(String model, boolean ifExists) implements ModelStatement {}
 
     /** @param search the values to try of each option, which are none if the statement leaves that to Weft */

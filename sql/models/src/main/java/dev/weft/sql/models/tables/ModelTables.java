@@ -70,7 +70,9 @@ public final class ModelTables implements TableProvider {
             new ColumnMetadata("ends_job", BOOLEAN),
             new ColumnMetadata("restored_from", BIGINT),
             new ColumnMetadata("cloned_from", VARCHAR),
-            new ColumnMetadata("widened_from", BIGINT));
+            new ColumnMetadata("widened_from", BIGINT),
+            new ColumnMetadata("refitted_from", BIGINT),
+            new ColumnMetadata("promoted_from", VARCHAR));
 
     private static final List<ColumnMetadata> INPUTS = List.of(
             new ColumnMetadata("position", BIGINT),
@@ -259,10 +261,17 @@ public final class ModelTables implements TableProvider {
                             version.madeFrom(model.name(), Version.Origin.Kind.COPIED)
                                     .orElse(null),
                             version.origin()
+                                    .filter(origin -> origin.kind() != Version.Origin.Kind.PROMOTED)
                                     .map(Version.Origin::model)
                                     .filter(name -> !name.equals(model.name()))
                                     .orElse(null),
                             version.madeFrom(model.name(), Version.Origin.Kind.WIDENED)
+                                    .orElse(null),
+                            version.madeFrom(model.name(), Version.Origin.Kind.REFITTED)
+                                    .orElse(null),
+                            version.origin()
+                                    .filter(origin -> origin.kind() == Version.Origin.Kind.PROMOTED)
+                                    .map(origin -> origin.model() + "@" + origin.version())
                                     .orElse(null));
                 })
                 .toList();

@@ -2,12 +2,14 @@ package dev.weft.sql.tables.access;
 
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,6 +45,28 @@ public final class ContentAge {
                                 other.inputs().encoding().equals(model.inputs().encoding()))
                         .mapToLong(other -> of(snapshot, Models.key(other.name())))
                         .reduce(Math.min(own.since(), written), Math::min));
+    }
+
+    /**
+     * Dates the inputs of a model that is given others, which were fitted at a revision. The model goes on to remember things of its earlier
+     * tables, so its date moves forward only if none of those has been dropped or replaced.
+     */
+    public static Transaction.Builder redate(Transaction.Builder change, Model model, long revision) {
+        Snapshot snapshot = change.snapshot();
+        long before = ofInputs(snapshot, model);
+        var readings = new Readings(snapshot);
+        boolean intact = Provenance.of(snapshot, model).readings().stream().allMatch(reading -> {
+            List<String> keys = readings.keysOf(reading).stream()
+                    .filter(Tables::isRelationKey)
+                    .toList();
+            return keys.size() >= reading.tables().size() + reading.views().size()
+                    && keys.stream().allMatch(key -> of(snapshot, key) <= before);
+        });
+        String key = Models.key(model.name());
+        return change.requireUnchanged(Rights.key(key))
+                .put(
+                        Rights.key(key),
+                        Rights.of(snapshot, key).withContentSince(intact ? revision : Math.min(before, revision)));
     }
 
     /** A record as a backup holds it. A backup keeps no revisions, so the age of a view or a model is written into its rights. */

@@ -113,7 +113,10 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
             case Feature.Category category -> {
                 String found =
                         positionOf(column(category, STRING), category.positions(), category.positionOfOthers(), type);
-                codes.put(category.column(), () -> found);
+                long[] codeByPosition = IntStream.range(0, category.width())
+                        .mapToLong(category::codeOf)
+                        .toArray();
+                codes.put(category.column(), () -> graph.apply("Gather", graph.longs(codeByPosition), found));
                 String positions =
                         graph.longs(LongStream.range(0, category.width()).toArray());
                 yield graph.cast(graph.apply("Equal", found, positions), FLOAT);

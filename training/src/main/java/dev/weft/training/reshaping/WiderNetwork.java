@@ -1,20 +1,19 @@
-package dev.weft.training.widening;
+package dev.weft.training.reshaping;
+
+import static dev.weft.training.reshaping.Reshaping.uniform;
 
 import dev.weft.language.Slot;
-import dev.weft.language.Step;
 import dev.weft.language.network.Minimization;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.SplitMix;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelOptions;
 import java.lang.foreign.Arena;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,52 +28,57 @@ import java.util.stream.LongStream;
  * <p>A new unit reads random weights, and is read by zeros, which change no bit of an old unit's sum. Those zeros have a gradient at
  * once. In a normalised layer such units would change the mean and the variance, so there the new units are whole copies of the old ones.
  */
-record WiderNetwork(Model narrow, Model wide, long version) {
+record WiderNetwork(Model before, Model after, long version) implements Reshaping {
     /** The size of the weights that tell a unit's copies apart, beside that of initial ones. Their sum is 0, but is rounded. */
     private static final float PARTING_SCALE = 0.1f;
 
     /** @throws ModelException unless the wide network can compute the same as the narrow one */
     void check() {
-        List<Integer> before = networkOf(narrow).hidden();
-        List<Integer> after = networkOf(wide).hidden();
-        NetworkDesign design = networkOf(wide).design();
-        if (after.size() != before.size()
-                || IntStream.range(0, after.size()).anyMatch(at -> after.get(at) < before.get(at))) {
+        List<Integer> narrow = networkOf(before).hidden();
+        List<Integer> wide = networkOf(after).hidden();
+        NetworkDesign design = networkOf(after).design();
+        if (wide.size() != narrow.size()
+                || IntStream.range(0, wide.size()).anyMatch(at -> wide.get(at) < narrow.get(at))) {
             throw ModelException.invalid(
                     "A trained model can only be widened: 'hidden' needs as many layers as %s, and none narrower; RESTORE VERSION goes back to a narrower version",
-                    before);
+                    narrow);
         }
-        if (!design.blockEnds(after).equals(design.blockEnds(before))) {
+        if (!design.blockEnds(wide).equals(design.blockEnds(narrow))) {
             throw ModelException.invalid(
                     "These widths would change which blocks are residual; where a block ends as wide as it starts in %s, it must still do so, and only there",
-                    before);
+                    narrow);
         }
-        for (int layer = 1; layer <= after.size(); layer++) {
-            if (isCopied(layer) && after.get(layer - 1) % before.get(layer - 1) != 0) {
+        for (int layer = 1; layer <= wide.size(); layer++) {
+            if (isCopied(layer) && wide.get(layer - 1) % narrow.get(layer - 1) != 0) {
                 throw ModelException.invalid(
                         "Layer %d is normalised, so it keeps its predictions only at a multiple of its width, %d",
-                        layer, before.get(layer - 1));
+                        layer, narrow.get(layer - 1));
             }
         }
     }
 
-    SequencedMap<Slot, Rect> wideShapes() {
-        return shapesOf(wide);
+    @Override
+    public boolean rewrites(Slot slot) {
+        return !narrowShape(slot).equals(wideShapes().get(slot));
     }
 
-    Rect narrowShape(Slot slot) {
-        return Objects.requireNonNull(shapesOf(narrow).get(slot));
+    private SequencedMap<Slot, Rect> wideShapes() {
+        return shapesOf(after);
     }
 
-    /** Computes a rectangle of a wide matrix. */
-    Matrix compute(Slot slot, Rect rect, BiConsumer<Rect, Matrix> narrowValues, Arena arena) {
+    private Rect narrowShape(Slot slot) {
+        return Objects.requireNonNull(shapesOf(before).get(slot));
+    }
+
+    @Override
+    public Matrix compute(Slot slot, Rect rect, OldState state, Arena arena) {
         Rect old = narrowShape(slot);
         Matrix values = Matrix.allocate(arena, rect.rows().length(), rect.cols().length());
         int layer = slot.indices().isEmpty() ? 1 : slot.indices().getFirst();
         // Adam's steps would be several times too long at first if the squares of a new element's gradients began at 0.
         boolean squares = Minimization.parameterOf(slot.family(), 2).isPresent();
         if (squares || isCopied(layer) || rect.overlaps(old)) {
-            repeat(old, narrowValues, rect, values);
+            repeat(old, (part, into) -> state.read(slot, part, into), rect, values);
         }
         if (squares) {
             return values;
@@ -104,7 +108,7 @@ record WiderNetwork(Model narrow, Model wide, long version) {
     private Optional<String> parameterIn(Slot slot) {
         return wideShapes().keySet().stream()
                 .map(Slot::family)
-                .filter(family -> !wide.optimizerState().contains(family))
+                .filter(family -> !after.optimizerState().contains(family))
                 .filter(family -> slot.family().equals(family) || slot.family().equals(Minimization.live(family)))
                 .findFirst();
     }
@@ -116,11 +120,11 @@ record WiderNetwork(Model narrow, Model wide, long version) {
         boolean copiesUnits = isCopied(layer);
         boolean readsCopies = isCopied(layer - 1);
         List<Integer> blockEnds =
-                networkOf(wide).design().blockEnds(networkOf(wide).hidden());
+                networkOf(after).design().blockEnds(networkOf(after).hidden());
         double terms = (double) rows * (blockEnds.contains(layer) ? blockEnds.size() : 1);
         float scale = family.equals(StandardNetwork.BIASES) ? 0 : (float) Math.sqrt(3 / terms);
         long key = LongStream.of(version, family.hashCode(), layer)
-                .reduce(wide.options().seed(), RowHashes::combine);
+                .reduce(after.options().seed(), RowHashes::combine);
         return (row, col, repeated) -> {
             if (col >= oldCols && !copiesUnits) {
                 return scale * uniform(key, row, col);
@@ -134,11 +138,6 @@ record WiderNetwork(Model narrow, Model wide, long version) {
                     ? PARTING_SCALE * scale * (uniform(key, row, col % oldCols) - uniform(key, nextCopy, col % oldCols))
                     : 0;
         };
-    }
-
-    /** A number from -1 to 1 that depends on its arguments alone. */
-    private static float uniform(long key, int row, int col) {
-        return (SplitMix.mix(key + (((long) row << Integer.SIZE) + col) * SplitMix.STEP) >> 40) * 0x1p-23f;
     }
 
     /** Fills a rectangle as if the narrow matrix repeated along both axes. It reads no element twice. */
@@ -169,7 +168,7 @@ record WiderNetwork(Model narrow, Model wide, long version) {
     }
 
     private boolean isCopied(int layer) {
-        ModelOptions.Network network = networkOf(wide);
+        ModelOptions.Network network = networkOf(after);
         return layer >= 1
                 && layer <= network.hidden().size()
                 && network.design().normalizes(layer);
@@ -177,14 +176,5 @@ record WiderNetwork(Model narrow, Model wide, long version) {
 
     private static ModelOptions.Network networkOf(Model model) {
         return model.options().network().orElseThrow();
-    }
-
-    private SequencedMap<Slot, Rect> shapesOf(Model model) {
-        Step step = model.program().step(version);
-        SequencedMap<Slot, Rect> shapes = new LinkedHashMap<>();
-        step.state()
-                .forEach((slot, operator) ->
-                        shapes.put(slot, step.operators().get(operator).shape().whole()));
-        return shapes;
     }
 }

@@ -1,0 +1,248 @@
+package dev.weft.sql.models.statement;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.sql.tables.access.ContentAge;
+import dev.weft.sql.tables.access.Readings;
+import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.reshaping.KeptLabel;
+import dev.weft.training.reshaping.Redefinition;
+import dev.weft.training.reshaping.Refit;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
+import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.VarcharType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Runs {@code ALTER MODEL ... REFIT} and {@code ALTER MODEL ... PROMOTE}. */
+record ChangingStatements(
+        ClusterNode cluster,
+        Store store,
+        Sources sources,
+        Validator validator,
+        ClusterPlanner planner,
+        PlanningLimits limits) {
+    static final List<ColumnMetadata> RESULT = List.of(
+            new ColumnMetadata("model", VarcharType.VARCHAR),
+            new ColumnMetadata("version", BigintType.BIGINT),
+            new ColumnMetadata("published", BooleanType.BOOLEAN),
+            new ColumnMetadata("changes", new ArrayType(VarcharType.VARCHAR)));
+
+    /** Rows that are alike in the columns that decide all fall on one side. Many such would hold out values, and not rows. */
+    private static final double DISTINCT_SHARE_MIN = 0.95;
+
+    List<List<Object>> refit(ModelStatement.RefitModel refit, Command.Context context) {
+        Model seen = Models.get(context.scope().snapshot(), refit.model());
+        SourceQuery was = seen.definition().source();
+        // The columns that stay must mean what they did, so the query keeps the model's time zone and language.
+        SourceQuery query = refit.query()
+                .map(written -> new SourceQuery(
+                        written.text(),
+                        context.catalog(),
+                        context.schema(),
+                        was.user(),
+                        was.timeZone(),
+                        was.language()))
+                .orElse(was);
+        Optional<String> transform = refit.transform()
+                .map(Excerpt::text)
+                .or(seen.definition()::transform)
+                .filter(list -> !list.strip().equals("*"));
+        try (var change = new Redefinition(cluster, store, seen)) {
+            Map<String, Object> options = new HashMap<>(refit.options());
+            UnaryOperator<Model> redefined =
+                    model -> model.withDefinition(model.definition().refitted(query, transform, options));
+            FrozenQuery frozen = sources.freeze(redefined.apply(seen).definition(), change.snapshot(), refit.query());
+            keysAmong(sources.columnNames(frozen), seen.options().inputs()).forEach(options::putIfAbsent);
+
+            Encoding old = seen.encoding(store);
+            EncodingOptions encodingOptions = redefined.apply(seen).options().encoding();
+            Feeds.Fitted fitted = fit(frozen, encodingOptions, old);
+            var merged = new Refit(old, fitted.encoding(), encodingOptions.maskRate());
+            boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
+            List<String> changes = new ArrayList<>(inWords(merged.changes()));
+            Encoding encoding = trained
+                    ? keepingSides(old, merged.encoding(), frozen, changes::add)
+                    : fitted.encoding().holdingOut(seen.options().holdout());
+            if (!encoding.embedded().isEmpty()) {
+                options.put(
+                        "embed",
+                        encoding.embedded().stream().map(Feature::column).toList());
+            }
+            Model written = redefined.apply(seen);
+            Model next = written.withInputs(
+                    Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
+            limits.plan(context.session().getUser(), () -> DefiningStatements.check(next, Optional.empty()));
+            UnaryOperator<Transaction.Builder> rider =
+                    fedBy(seen, List.of(Readings.of(frozen)), change.snapshot().revision());
+            if (!trained) {
+                cluster.catalog()
+                        .update(snapshot -> rider.apply(change.lease()
+                                        .guardAndEnd(ModelChanges.redefineUntrained(snapshot, seen, next)))
+                                .build());
+                return List.of(Arrays.asList(seen.name(), null, false, changes));
+            }
+
+            planner.checkTrainable(next, 0);
+            FrozenQuery source = sources.feeds().lasting(frozen, query, change.lease());
+            var recipe = new TrainingRecipe(0, next, source);
+            Model.Inputs inputs = sources.inputsAfter(change.snapshot(), seen, recipe);
+            // An attached table may be gone by the time that a job needs these rows.
+            Optional<FileRef> heldOut = source.attached()
+                    .flatMap(_ -> next.options().validation())
+                    .map(_ -> validator.heldOutRows(recipe, Optional.empty(), change.lease()));
+            return result(
+                    seen,
+                    change.refit(merged, model -> redefined.apply(model).withInputs(inputs), source, heldOut, rider),
+                    inputs,
+                    changes);
+        }
+    }
+
+    /** Goes on splitting rows without an id by the columns that have done so, if it can. */
+    private Encoding keepingSides(Encoding old, Encoding next, FrozenQuery source, Consumer<String> notes) {
+        if (old.holdout().isEmpty() || old.columns().equals(next.columns())) {
+            return next;
+        }
+        Holdout split = old.holdout().get();
+        List<String> deciding = split.columns().isEmpty() ? old.columns() : split.columns();
+        boolean hasId = next.id().isPresent();
+        boolean stays = next.columns().containsAll(deciding)
+                && (hasId || sources.distinctShare(source, deciding) >= DISTINCT_SHARE_MIN);
+        if (!stays && !hasId) {
+            notes.accept(
+                    "holdout: split anew for want of an id, so it has rows that were trained on, and its loss may look too good");
+        }
+        return next.holdingOut(Optional.of(new Holdout(split.share(), split.seed(), stays ? deciding : List.of())));
+    }
+
+    /** The options that name keys, without the columns that the query no longer has. */
+    private static Map<String, Object> keysAmong(Set<String> columns, InputOptions options) {
+        Map<String, Object> keys = new HashMap<>();
+        if (!columns.containsAll(options.embed())) {
+            keys.put("embed", options.embed().stream().filter(columns::contains).toList());
+        }
+        if (!options.crosses().stream().allMatch(columns::containsAll)) {
+            keys.put(
+                    "crosses",
+                    options.crosses().stream().filter(columns::containsAll).toList());
+        }
+        return keys;
+    }
+
+    /** A category stays one even if it has by now so many values that a new model would embed it. That takes a second scan. */
+    private Feeds.Fitted fit(FrozenQuery source, EncodingOptions options, Encoding old) {
+        Feeds.Fitted fitted = sources.feeds().fit(source, options);
+        List<String> embedded = fitted.encoding().embedded().stream()
+                .map(Feature::column)
+                .filter(column -> options.inputs().embed().stream().anyMatch(column::equalsIgnoreCase)
+                        || old.features().stream()
+                                .noneMatch(feature -> feature instanceof Feature.Category
+                                        && feature.column().equalsIgnoreCase(column)))
+                .toList();
+        return embedded.size() == fitted.encoding().embedded().size()
+                ? fitted
+                : sources.feeds().fit(source, options.embeddingOnly(embedded));
+    }
+
+    List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {
+        Model seen = Models.get(context.scope().snapshot(), promote.model());
+        if (promote.model().equals(promote.candidate())) {
+            throw ModelException.invalid(
+                    "A model cannot be promoted to itself; RESTORE VERSION goes back to an older version");
+        }
+        try (var change = new Redefinition(cluster, store, seen)) {
+            Snapshot snapshot = change.snapshot();
+            Model candidate = Models.get(context.scope().snapshot(), promote.candidate());
+            ModelChanges.requireAsSeen(snapshot, candidate);
+            boolean latest = promote.version().equals(VersionSelector.LATEST);
+            if (latest) {
+                Jobs.requireIdle(Transaction.on(snapshot), candidate);
+            }
+            Version version = Versions.toUse(
+                    snapshot, candidate, promote.version(), "FOR VERSION AS OF 'published'", "FOR VERSION AS OF %d");
+            TrainingRecipe recipe = Versions.recipeOf(snapshot, candidate, version);
+            Model goingOn = latest ? candidate : candidate.goingOnFrom(recipe.model());
+
+            Encoding own = recipe.model().encoding(store);
+            Encoding old = Versions.latest(snapshot, seen).isPresent() ? seen.encoding(store) : own;
+            Encoding aligned = KeptLabel.alignedWith(old, own);
+            Model defined = aligned.target().equals(own.target())
+                    ? recipe.model()
+                    : recipe.model()
+                            .withInputs(Model.Inputs.write(
+                                    aligned,
+                                    recipe.model().inputs().scanCoreSeconds(),
+                                    recipe.model().options(),
+                                    store,
+                                    change.lease()));
+            Model.Inputs inputs = sources.inputsAfter(snapshot, seen, recipe.withModel(defined));
+            var rider = fedBy(
+                    seen, Provenance.of(snapshot, candidate).readings(), ContentAge.ofInputs(snapshot, candidate));
+            return result(
+                    seen,
+                    change.promote(goingOn, version, inputs, rider),
+                    inputs,
+                    inWords(KeptLabel.changes(old.target(), aligned.target())));
+        }
+    }
+
+    /** Records, for the rules of access, that a model now also knows of other tables, as they were at a revision. */
+    private static UnaryOperator<Transaction.Builder> fedBy(Model model, Collection<Reading> readings, long revision) {
+        return change ->
+                CatalogQuota.checked(Provenance.add(ContentAge.redate(change, model, revision), model, readings));
+    }
+
+    private static List<String> inWords(Map<String, String> changes) {
+        return changes.entrySet().stream()
+                .map(change -> change.getKey() + ": " + change.getValue())
+                .toList();
+    }
+
+    private static List<List<Object>> result(
+            Model model, Redefinition.Outcome outcome, Model.Inputs inputs, List<String> changes) {
+        List<String> all = new ArrayList<>(changes);
+        if (!inputs.optionalColumns().isEmpty()) {
+            all.add("NULL where an input to score lacks it: "
+                    + String.join(", ", inputs.optionalColumns().keySet()));
+        }
+        return List.of(List.of(model.name(), outcome.version(), outcome.published(), all));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.training.input.holdout;
+
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FittedTypes;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
+
+/** A version's features among rows that may have been drawn under another definition. One that they lack, or have in another form, is NULL. */
+record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
+    static FeaturesAtHand of(Encoding encoding, List<SourceColumn> drawn, RowPage rows) {
+        Map<String, String> types = FittedTypes.of(encoding);
+        Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (int position = 0; position < drawn.size(); position++) {
+            SourceColumn column = drawn.get(position);
+            if (FittedTypes.readsAs(column.type(), types.getOrDefault(column.name(), column.type()))) {
+                positions.put(column.name(), position);
+            }
+        }
+        List<SourceColumn> columns = new ArrayList<>();
+        List<Cells> cells = new ArrayList<>();
+        for (Feature feature : encoding.features()) {
+            Optional<Integer> position = Optional.ofNullable(positions.get(feature.column()))
+                    .filter(found -> hasItsLength(feature, rows, found));
+            columns.add(position.map(drawn::get)
+                    .orElse(new SourceColumn(feature.column(), "unknown", SourceColumn.Kind.UNSUPPORTED)));
+            cells.add(position.map(rows::column).orElse(new Nulls()));
+        }
+        return new FeaturesAtHand(columns, new RowPage(rows.size(), cells));
+    }
+
+    private static boolean hasItsLength(Feature feature, RowPage rows, int position) {
+        Cells cells = rows.column(position);
+        return !(feature instanceof Feature.Vector vector)
+                || IntStream.range(0, rows.size())
+                        .anyMatch(row -> !cells.isNull(row)
+                                && cells.length(row) == vector.elements().size());
+    }
+
+    private record Nulls() implements Cells {
+        @Override
+        public boolean isNull(int row) {
+            return true;
+        }
+
+        @Override
+        public double number(int row) {
+            return Double.NaN;
+        }
+
+        @Override
+        public String text(int row) {
+            return "";
+        }
+
+        @Override
+        public int length(int row) {
+            return 0;
+        }
+
+        @Override
+        public void vector(int row, double[] into) {}
+
+        @Override
+        public void terms(int row, ObjDoubleConsumer<String> consumer) {}
+
+        @Override
+        public long hash(int row) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package dev.weft.training.reshaping;
+
+import com.google.common.collect.Maps;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.job.publish.SharedContent;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.Tags;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * One change of a model's definition, on any gateway. Nothing has changed until one record commits the definition together with the
+ * model's next version. The model keeps its id, and with that its versions, tags, grants and schedule.
+ */
+public final class Redefinition implements AutoCloseable {
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Model seen;
+    private final PinnedSnapshot pin;
+    private final OpenLease open;
+
+    /** The version that was committed. */
+    public record Outcome(long version, boolean published) {}
+
+    /**
+     * What is committed.
+     *
+     * @param next the model as it trains on
+     * @param publishes see {@link ModelChanges#redefine}
+     */
+    private record Plan(
+            Version original,
+            Version.Origin origin,
+            Reshaping reshaping,
+            FrozenQuery source,
+            Model next,
+            Predicate<Boolean> publishes) {}
+
+    /** Begins to change a model, which must stay as the caller saw it. */
+    public Redefinition(ClusterNode cluster, Store store, Model seen) {
+        this.cluster = cluster;
+        this.store = store;
+        this.seen = seen;
+        pin = store.pin();
+        try {
+            Jobs.requireIdle(Transaction.on(pin.snapshot()), seen);
+            open = store.openLease("changing model " + seen.name());
+        } catch (RuntimeException e) {
+            pin.close();
+            throw e;
+        }
+    }
+
+    /** A snapshot whose files the commit may name. */
+    public Snapshot snapshot() {
+        return pin.snapshot();
+    }
+
+    /** A lease whose files the commit may name. */
+    public Lease lease() {
+        return open.lease();
+    }
+
+    /** Gives the model wider layers. The new version is published if the latest is. */
+    public Outcome widen(Model wide) {
+        Version latest = latest();
+        // Options that were altered since that version, such as the precision, would change its predictions.
+        Model before = Versions.definedFor(snapshot(), seen, latest);
+        Model after = before.withDefinition(
+                before.definition().reshaped(Maps.filterKeys(wide.options().values(), "hidden"::equals)));
+        var network = new WiderNetwork(before, after, latest.number());
+        network.check();
+        FrozenQuery source = Versions.recipeOf(snapshot(), seen, latest).source();
+        return commit(
+                new Plan(
+                        latest, originOf(seen, latest, Version.Origin.Kind.WIDENED), network, source, wide, was -> was),
+                UnaryOperator.identity());
+    }
+
+    /**
+     * Gives the model other inputs. The new version is published if the latest is, and it predicts as that does.
+     *
+     * @param refitted gives any of the model's definitions the new query and encoding
+     * @param heldOut drawn under the new definition. Without them, they are drawn when a later result is compared with this version
+     */
+    public Outcome refit(
+            Refit refit,
+            UnaryOperator<Model> refitted,
+            FrozenQuery source,
+            Optional<FileRef> heldOut,
+            UnaryOperator<Transaction.Builder> rider) {
+        Version latest = latest();
+        Model before = Versions.definedFor(snapshot(), seen, latest);
+        if (before.options().network().isEmpty() && !refit.carryover().equals(Carryover.UNCHANGED)) {
+            throw ModelException.invalid(
+                    "Model '%1$s' has a program of its own, whose state cannot be carried over to other inputs or classes; train another model, and ALTER MODEL %1$s PROMOTE that",
+                    seen.name());
+        }
+        var network = new RefittedNetwork(before, refitted.apply(before), latest.number(), refit.carryover());
+        Version original = latest.measured(
+                latest.smoothedLoss(),
+                Optional.empty(),
+                heldOut.map(rows -> new Version.HeldOut(rows, Optional.empty())));
+        return commit(
+                new Plan(
+                        original,
+                        originOf(seen, latest, Version.Origin.Kind.REFITTED),
+                        network,
+                        source,
+                        refitted.apply(seen),
+                        was -> was && refit.keepsPredictions()),
+                rider);
+    }
+
+    /**
+     * Gives the model the definition and a version of another, and publishes that.
+     *
+     * @param goingOn the other model, as it would train on from that version
+     * @param inputs the version's own, as this model's clients need them
+     */
+    public Outcome promote(
+            Model goingOn, Version version, Model.Inputs inputs, UnaryOperator<Transaction.Builder> rider) {
+        version.standing().flaw().ifPresent(flaw -> {
+            throw ModelException.invalid("%s, and a promotion would publish it", flaw.of(version.number()));
+        });
+        TrainingRecipe recipe = Versions.recipeOf(snapshot(), goingOn, version);
+        Model before = seen.definedAs(recipe.model());
+        Model after = before.withInputs(inputs);
+        Optional<List<Integer>> classes = before.encoding(store)
+                .target()
+                .flatMap(was ->
+                        KeptLabel.carryover(was, after.encoding(store).target().orElseThrow()));
+        if (classes.isPresent() && before.options().network().isEmpty()) {
+            throw ModelException.invalid(
+                    "Model '%s' has a program of its own, so its classes cannot be put where the clients of '%s' expect them; use CREATE OR REPLACE MODEL with CLONE",
+                    goingOn.name(), seen.name());
+        }
+        var network = new RefittedNetwork(
+                before, after, version.number(), new Carryover(Optional.empty(), classes, Optional.empty()));
+        return commit(
+                new Plan(
+                        version,
+                        originOf(goingOn, version, Version.Origin.Kind.PROMOTED),
+                        network,
+                        recipe.source(),
+                        seen.takingOver(goingOn).withInputs(inputs),
+                        _ -> true),
+                rider);
+    }
+
+    private Version latest() {
+        return Versions.get(snapshot(), seen, VersionSelector.LATEST);
+    }
+
+    private static Version.Origin originOf(Model model, Version version, Version.Origin.Kind kind) {
+        return new Version.Origin(model.name(), version.number(), kind);
+    }
+
+    private Outcome commit(Plan plan, UnaryOperator<Transaction.Builder> rider) {
+        var content = new SharedContent(store);
+        content.requireTwoCopies(plan.original);
+        Reshaper.Made made = new Reshaper(cluster, store).reshape(plan.original, plan.reshaping, lease());
+        Version version = content.reshaped(
+                snapshot(), plan.reshaping.after(), made.record(), plan.origin, made.content(), lease());
+        var recipe = new TrainingRecipe(Versions.latestNumber(snapshot(), seen), plan.reshaping.after(), plan.source);
+        Snapshot decidedAt = cluster.catalog().update(snapshot -> {
+            cluster.membership().probeMajority(snapshot);
+            var change = ModelChanges.redefine(
+                    snapshot, seen, plan.next, recipe, version.asOf(Instant.now()), plan.publishes);
+            return rider.apply(lease().guardAndEnd(pin.guard(change))).build();
+        });
+        return new Outcome(
+                version.number(),
+                plan.publishes.test(Tags.of(decidedAt, seen).published().equals(Optional.of(recipe.after()))));
+    }
+
+    @Override
+    public void close() {
+        open.close();
+        pin.close();
+    }
+}

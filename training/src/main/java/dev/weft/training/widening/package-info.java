@@ -1,2 +1,0 @@
-/** How a trained standard network gets wider layers, as its next version and with the same predictions. */
-package dev.weft.training.widening;
