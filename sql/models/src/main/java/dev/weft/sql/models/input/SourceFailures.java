@@ -55,6 +55,10 @@ final class SourceFailures {
     private SourceFailures() {}
 
     static RuntimeException translate(TrinoException failure, List<RemoteFailure> causes) {
+        Optional<RuntimeException> ofACatalog = AttachedFailures.translate(failure, causes);
+        if (ofACatalog.isPresent()) {
+            return ofACatalog.get();
+        }
         ErrorCode code = failure.getErrorCode();
         if (code.equals(StandardErrorCode.GENERIC_USER_ERROR.toErrorCode())) {
             return new FeedException(failure.getRawMessage(), failure);
@@ -62,10 +66,7 @@ final class SourceFailures {
         if (code.getType() == ErrorType.USER_ERROR && !code.equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
             return new FeedException("The model's query failed: " + failure.getRawMessage(), failure);
         }
-        Optional<RuntimeException> ofACatalog = AttachedFailures.translate(failure, causes);
-        if (ofACatalog.isPresent()) {
-            return ofACatalog.get();
-        }
+
         String message = "Cannot read the model's source: " + failure.getRawMessage();
         Optional<String> loss = causes.stream()
                 .filter(cause -> cause.is(LostFileException.class))

@@ -14,6 +14,9 @@ import dev.weft.training.job.control.Diagnosis.Outlook;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,19 @@ final class SourceFailuresTest {
         var lost = new RemoteFailure(List.of(LostFileException.class.getName()), "File 7 is lost");
         assertThat(diagnosis(GENERIC_INTERNAL_ERROR, lost))
                 .isEqualTo(new Diagnosis(Outlook.LOST, "Cannot read the model's source: It failed: File 7 is lost"));
+    }
+
+    @Test
+    void anAttachedStoreIsWaitedForUnlessItHasAnswered() {
+        assertThat(List.of(
+                        new IOException(),
+                        new FileNotFoundException(),
+                        new AccessDeniedException("f"),
+                        new EOFException(),
+                        new IllegalStateException()))
+                .map(cause -> diagnosis(StandardErrorCode.INVALID_VIEW, RemoteFailure.of(cause))
+                        .outlook())
+                .containsExactly(Outlook.PASSING, Outlook.FINAL, Outlook.FINAL, Outlook.SUSPECT, Outlook.FINAL);
     }
 
     private static Diagnosis diagnosis(StandardErrorCode code, RemoteFailure cause) {
