@@ -77,7 +77,7 @@ public record FrozenQuery(
 
     /** The same query, which keeps only some of its files alive, since the others are lost. */
     public FrozenQuery keepingOnly(List<String> whole) {
-        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format);
+        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached);
     }
 
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */
