@@ -29,6 +29,6 @@ public record ColumnReport(
 
     /** This report, for a column that is encoded in another way than its own fit would choose. */
     public ColumnReport encodedAs(String words, int width) {
-        return new ColumnReport(column, role, words, width, nullShare, otherShare, warning);
+        return new ColumnReport(column, role, words, width, nullShare, otherShare, warning, distribution);
     }
 }
