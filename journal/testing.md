@@ -312,5 +312,4 @@ The lookups' ranges overlap. But beside training, all three new runs missed the 
 ## A row pattern ended a gateway, once
 
 Of two runs of the suite on nearly the same code, one failed `HostileClientsTest.aRowPatternThatWouldFillTheHeapIsBlamed`, for `A{2000000000}`, on db05d0ce. The gateway said that its heap was full and ended, and nine later cases failed with it.
-Its last full collection had left 539 MB, which is less than it had survived seconds before. **The cause is not found, and nothing is fixed.** We have two guesses. The serial collector's young space may have been small just then, so that
-`FullHeapExit` acted before `HeapGuard` could. Or the new probe of links, which allocates a megabyte, may have met the full heap on a thread whose failure ends the process.
+Its last full collection had left 539 MB, which is less than it had survived seconds before. [The cause](bugs/hungry-planning-filled-the-heap-in-one-step.md) was a list that grew in one step.

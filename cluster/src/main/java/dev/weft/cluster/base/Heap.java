@@ -66,13 +66,15 @@ public final class Heap {
      * a full collection anyway.
      */
     public static boolean isCrowded() {
-        if (spare != null && spare.areSpent()) {
-            return true;
-        }
-        long used = usedBytes();
-        return used > leastCapacityBytes() * CROWDED_PERCENT / 100
+        return spare != null && spare.areSpent() || isFullerThan(CROWDED_PERCENT, 0);
+    }
+
+    /** Whether objects and old garbage take more than a share of what the heap can hold, apart from so many bytes. The check is cheap. */
+    public static boolean isFullerThan(int percent, long exceptBytes) {
+        long used = usedBytes() - exceptBytes;
+        return used > leastCapacityBytes() * percent / 100
                 && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L)
-                        > capacityBytes() * CROWDED_PERCENT / 100;
+                        > capacityBytes() * percent / 100;
     }
 
     /**

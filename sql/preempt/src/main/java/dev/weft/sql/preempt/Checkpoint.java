@@ -27,6 +27,11 @@ public final class Checkpoint {
 
     private static final int PAGE_ROWS_MAX = 8192;
 
+    /** Shorter arrays are inspected once for about so many of their elements, and the shortest never. */
+    private static final int ELEMENTS_PER_LOOK = 1 << 17;
+
+    private static final int NEGLIGIBLE_LENGTH = 64;
+
     /** Other queries may be waiting for a cache's entry, so its loader may finish. One that takes longer is of no use to them. */
     private static final long LOADING_NANOS_MAX = MILLISECONDS.toNanos(300);
 
@@ -97,7 +102,8 @@ public final class Checkpoint {
      * large values fills the heap in fewer rounds than lie between two inspections.
      */
     public static void beforeArrayOf(int length) {
-        if (length > PAGE_ROWS_MAX) {
+        if (length > NEGLIGIBLE_LENGTH
+                && (length > PAGE_ROWS_MAX || ThreadLocalRandom.current().nextInt(ELEMENTS_PER_LOOK) < length)) {
             passSlowly(Thread.currentThread());
         }
     }
@@ -108,6 +114,7 @@ public final class Checkpoint {
             return;
         }
         HeapAlarm.lookIfCollected();
+        BlindAllocation.noteLook();
         Optional<Runnable> duty = thread.isInterrupted() || thread instanceof TurnThread turn && turn.pause != null
                 ? Optional.of(Checkpoint::pass)
                 : inspector.inspect();

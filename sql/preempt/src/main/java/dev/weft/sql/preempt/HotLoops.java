@@ -26,7 +26,7 @@ public final class HotLoops {
 
     /** Switches the checkpoints on for a minute, so that no client can keep the compiler busy. */
     public static synchronized void switchOn(String reason) {
-        if (SWITCH.getTarget() != OFF) {
+        if (areOn()) {
             return;
         }
         try {
@@ -37,6 +37,10 @@ public final class HotLoops {
         System.getLogger(HotLoops.class.getName())
                 .log(System.Logger.Level.INFO, reason + ", so all loops get checkpoints for a minute");
         CompletableFuture.delayedExecutor(1, MINUTES).execute(HotLoops::switchOff);
+    }
+
+    static boolean areOn() {
+        return SWITCH.getTarget() != OFF;
     }
 
     private static synchronized void switchOff() {

@@ -29,9 +29,11 @@ public final class TurnRunner {
 
     /**
      * A turn that runs on for this long after it was asked to pause is taken to be in one of the {@link HotLoops}. An ordinary
-     * sort or join may well do so for a second, so less counts only if its query has ended.
+     * sort or join may well do so for a second, so that little counts only if its query has ended.
      */
     private static final long HEEDLESS_CPU_NANOS = SECONDS.toNanos(3);
+
+    private static final long HEEDLESS_OF_END_CPU_NANOS = SECONDS.toNanos(1);
 
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(50);
     private static final Executor SLICE_END =
@@ -105,7 +107,7 @@ public final class TurnRunner {
                 startCpuNanos = THREADS.getCurrentThreadCpuTime();
                 chargedCpuNanos = startCpuNanos;
             }
-            try {
+            try (var _ = BlindAllocation.begin()) {
                 return work.get();
             } finally {
                 synchronized (this) {
@@ -140,7 +142,7 @@ public final class TurnRunner {
             }
             if (thread.pause != null
                     && THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos
-                            > (thread.isInterrupted() ? OVERRUN_CPU_NANOS : HEEDLESS_CPU_NANOS)) {
+                            > (thread.isInterrupted() ? HEEDLESS_OF_END_CPU_NANOS : HEEDLESS_CPU_NANOS)) {
                 HotLoops.switchOn("A query has run long without a checkpoint");
             }
             SLICE_END.execute(this::watch);

@@ -30,6 +30,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,27 @@ final class FullHeapTest {
                 .hasMessageContaining("constants exceed the memory limit");
         assertThat(sql.longValue(texts.stream().collect(joining(") + length(", "SELECT length(", ")"))))
                 .isEqualTo(160_000_000);
+    }
+
+    /** The list of its instructions takes 80 MB more in one step. Where that only just fits, the heap is full and the node may end. */
+    @Test
+    void aHungryPlanningIsStoppedWhileTheHeapHasRoomForItsNextStep(@TempDir Path folder) throws IOException {
+        Path log = folder.resolve("collections");
+        jcmd(cluster.node(0), "VM.log what=gc output=" + log);
+
+        assertThatThrownBy(
+                        () -> sql.rows(
+                                "SELECT * FROM (VALUES 1, 2) t(n) MATCH_RECOGNIZE (MEASURES count(*) AS c PATTERN (A{2000000000}) DEFINE A AS n < 0)"))
+                .hasMessageContaining("exceeds the memory limit");
+
+        jcmd(cluster.node(0), "VM.log what=all=off output=" + log);
+        assertThat(Pattern.compile("->(\\d+)M")
+                        .matcher(Files.readString(log))
+                        .results()
+                        .map(left -> Integer.parseInt(left.group(1))))
+                .as("the megabytes that each collection left, of 494")
+                .isNotEmpty()
+                .allMatch(megabytes -> megabytes + 80 < 494 * 0.95);
     }
 
     /** The builders of all hundred fields grow at the same row. */

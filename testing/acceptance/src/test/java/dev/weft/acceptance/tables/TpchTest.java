@@ -8,6 +8,7 @@ import com.google.common.io.Resources;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -20,7 +21,10 @@ import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -49,11 +53,13 @@ final class TpchTest {
             "orders", "WITH (bucketed_by = ARRAY['o_custkey'], bucket_count = 8)",
             "part", "WITH (partitioned_by = ARRAY['p_brand'], bucketed_by = ARRAY['p_size'], bucket_count = 2)");
 
+    private static List<String> switchingsBefore;
     private static Sql weft;
     private static DuckDBConnection duckDb;
 
     @BeforeAll
     static void load() throws SQLException {
+        switchingsBefore = switchings();
         weft = LocalCluster.shared().connectToNewSchema("tpch_stored");
         duckDb = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
         for (String table : PREFIXES.keySet()) {
@@ -85,6 +91,19 @@ final class TpchTest {
         return IntStream.rangeClosed(1, 22);
     }
 
+    /** Ordinary work must not switch them on, since they can double its time. */
+    @AfterEach
+    void theHotLoopsGotNoCheckpoints() {
+        assertThat(switchings()).isEqualTo(switchingsBefore);
+    }
+
+    private static List<String> switchings() {
+        return LocalCluster.shared().nodes().stream()
+                .flatMap(node -> node.log().lines())
+                .filter(line -> line.contains("get checkpoints"))
+                .toList();
+    }
+
     @ParameterizedTest(name = "query {0}")
     @MethodSource("queries")
     void answersAsDuckDbDoes(int number) throws Exception {
@@ -106,6 +125,20 @@ final class TpchTest {
                 assertSame(actual.get(row).get(column), expected.get(row).get(column));
             }
         }
+    }
+
+    /** They too must leave the hot loops alone. */
+    @Test
+    void theLargestTableIsLoadedAgainAndScored(@TempDir Path folder) {
+        String file = folder.resolve("lineitem.csv").toString();
+        LocalCluster.shared().weft("unload", "tpch_stored.lineitem", file).orThrow();
+        LocalCluster.shared().weft("load", "tpch_stored.loaded", file).orThrow();
+        weft.execute(
+                "CREATE MODEL tpch_status WITH (label = 'l_linestatus') AS SELECT l_linestatus, l_quantity, l_tax FROM loaded");
+        weft.execute("TRAIN MODEL tpch_status FOR 1 ITERATION");
+
+        assertThat(weft.longValue("SELECT count(prediction) FROM TABLE(predict('tpch_status', TABLE(loaded)))"))
+                .isEqualTo(weft.longValue("SELECT count(*) FROM lineitem"));
     }
 
     /** DuckDB averages and divides decimals as doubles, where Trino rounds to a decimal. */

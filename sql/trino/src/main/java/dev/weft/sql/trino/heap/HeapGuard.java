@@ -50,6 +50,14 @@ public final class HeapGuard {
     /** While other queries hold less than this together, they are not why one of the system's own lacks memory. */
     private static final long CROWDING_BYTES = Heap.BYTES / 10;
 
+    /**
+     * A hungry planning is stopped long before the heap is crowded. It keeps its work in the JDK's lists, and one of those takes half as
+     * much again in one step, with no checkpoint before it.
+     */
+    private static final int PLANNING_CROWDED_PERCENT = 70;
+
+    private static final long PLANNING_LIVE_BYTES_MAX = Heap.BYTES * 62 / 100;
+
     private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
     private static final long CLEARING_SECONDS_MAX = 2;
     private static final long RECHECK_MILLIS = 20;
@@ -167,16 +175,33 @@ public final class HeapGuard {
      */
     public void checkPlanning(long allocatedBytes) {
         try {
-            if (allocatedBytes > Heap.BYTES / 2
-                    && pool.getReservedBytes() < Heap.BYTES / 4
-                    && Heap.isCrowded()
-                    && liveBytesWithoutCaches() > Heap.liveBytesMax()) {
+            if (isSuspectPlanning(allocatedBytes)
+                    && liveBytesWithoutCaches()
+                            > Math.min(
+                                    Heap.liveBytesMax(),
+                                    PLANNING_LIVE_BYTES_MAX
+                                            + pool.getReservedBytes()
+                                            + pool.getReservedRevocableBytes())) {
                 throw tooLarge();
             }
             check();
         } catch (TrinoException e) {
             throw fatal(e);
         }
+    }
+
+    /** Whether a planning that has allocated so much should {@link #checkPlanning check}. Asking is cheap. */
+    public boolean isPlanningDue(long allocatedBytes) {
+        return Heap.isCrowded() || isSuspectPlanning(allocatedBytes);
+    }
+
+    private boolean isSuspectPlanning(long allocatedBytes) {
+        if (allocatedBytes <= Heap.BYTES / 3) {
+            return false;
+        }
+        long counted = pool.getReservedBytes() + pool.getReservedRevocableBytes();
+        return pool.getReservedBytes() < Heap.BYTES / 4
+                && (Heap.isCrowded() || Heap.isFullerThan(PLANNING_CROWDED_PERCENT, counted));
     }
 
     /**

@@ -7,6 +7,7 @@ import com.google.inject.Inject;
 import com.google.inject.Injector;
 import com.sun.management.ThreadMXBean;
 import dev.weft.cluster.base.Heap;
+import dev.weft.sql.preempt.BlindAllocation;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.HotLoops;
 import dev.weft.sql.trino.admission.QueryOrigin;
@@ -44,26 +45,42 @@ public final class QueryInspector implements Checkpoint.Inspector {
     private static final long HELD_NANOS_MAX = SECONDS.toNanos(30);
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(200);
 
-    private static final Executor SOON = CompletableFuture.delayedExecutor(250, MILLISECONDS, Runnable::run);
+    private static final Executor SOON =
+            CompletableFuture.delayedExecutor(250, MILLISECONDS, Thread::startVirtualThread);
+
+    /** A cold planner, or one that reads many manifests, may well compute for a second or two between checkpoints. */
+    private static final long HEEDLESS_CPU_NANOS = SECONDS.toNanos(4);
 
     /** What a thread has done since it took its present name. */
-    private static final class Work {
+    private final class Work {
         final Thread thread = Thread.currentThread();
         final String name = thread.getName();
         final long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
-        volatile long askedNanos = System.nanoTime();
+        final BlindAllocation blind = BlindAllocation.begin();
+        volatile long askedCpuNanos = THREADS.getCurrentThreadCpuTime();
+        long askedNanos = System.nanoTime();
         long chargedCpuNanos = THREADS.getCurrentThreadCpuTime() + TokenBucketQuota.FREE_PLANNING.toNanos();
         boolean ended;
 
-        /** A thread that passes checkpoints asks about its query regularly, so one that runs and does not is in a hot loop. */
+        /** A thread that passes checkpoints asks about its query regularly, so one that computes and does not is in a hot loop. */
         void watch() {
             if (!thread.getName().equals(name) || !thread.isAlive()) {
+                blind.close();
                 return;
             }
-            if (thread.getState() == Thread.State.RUNNABLE && System.nanoTime() - askedNanos > 2 * GRACE_NANOS) {
+            SOON.execute(this::watch);
+            long heedlessNanos = THREADS.getThreadCpuTime(thread.threadId()) - askedCpuNanos;
+            if (heedlessNanos > HEEDLESS_CPU_NANOS || heedlessNanos > 2 * GRACE_NANOS && isForNothing()) {
                 HotLoops.switchOn("A planning has run long without a checkpoint");
             }
-            SOON.execute(this::watch);
+        }
+
+        boolean isForNothing() {
+            Matcher parts = NAME.matcher(name);
+            return parts.matches()
+                    && (parts.group(1).equals("Task")
+                            ? hasEnded(TaskId.valueOf(parts.group(2)))
+                            : hasEnded(parts.group(2)));
         }
     }
 
@@ -97,9 +114,8 @@ public final class QueryInspector implements Checkpoint.Inspector {
         if (System.nanoTime() - work.askedNanos > GRACE_NANOS) {
             return Optional.of(() -> stopIfEnded(work));
         }
-        return Heap.isCrowded()
-                ? Optional.of(() -> heap.checkPlanning(THREADS.getCurrentThreadAllocatedBytes() - work.allocatedBefore))
-                : Optional.empty();
+        long allocated = THREADS.getCurrentThreadAllocatedBytes() - work.allocatedBefore;
+        return heap.isPlanningDue(allocated) ? Optional.of(() -> heap.checkPlanning(allocated)) : Optional.empty();
     }
 
     /** Another thread does it, since this one would pass checkpoints in the midst of it. */
@@ -144,9 +160,8 @@ public final class QueryInspector implements Checkpoint.Inspector {
         }
         keepToQuota(work);
         work.askedNanos = System.nanoTime();
-        Matcher name = NAME.matcher(work.name);
-        work.ended = name.matches()
-                && (name.group(1).equals("Task") ? hasEnded(TaskId.valueOf(name.group(2))) : hasEnded(name.group(2)));
+        work.askedCpuNanos = THREADS.getCurrentThreadCpuTime();
+        work.ended = work.isForNothing();
     }
 
     private boolean hasEnded(TaskId task) {
