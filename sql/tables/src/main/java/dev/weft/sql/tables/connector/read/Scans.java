@@ -8,6 +8,7 @@ import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
@@ -15,6 +16,7 @@ import dev.weft.sql.tables.connector.scope.HandleResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
+import dev.weft.sql.tables.parquet.read.KeyIndexes;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
 import io.trino.spi.Page;
@@ -54,6 +56,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
     private final Function<Member, HostAddress> hosts;
     private final Store store;
     private final DataFileReader.Bytes bytes;
+    private final KeyIndexes indexes;
     private final ManifestTree manifestTree;
     private final Executor executor;
 
@@ -72,6 +75,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         this.bytes = membership.self().computes()
                 ? store::read
                 : new SmallFiles(store, Runtime.getRuntime().maxMemory() / 32);
+        this.indexes = new KeyIndexes(bytes, ValueHash::of, Runtime.getRuntime().maxMemory() / 32);
         this.manifestTree = manifestTree;
         this.executor = executor;
     }
@@ -129,8 +133,15 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         if (predicate.isNone()) {
             return new EmptyPageSource();
         }
-        if (split instanceof FileSplit range) {
+        if ((split instanceof LookupSplit lookup ? lookup.range() : split) instanceof FileSplit range) {
             List<FileColumn> inFile = columns.stream().map(WeftColumn::inFile).toList();
+            Optional<List<Page>> found = split instanceof LookupSplit
+                            && range.length() == range.file().size()
+                    ? indexes.lookUp(range.file(), inFile, predicate)
+                    : Optional.empty();
+            if (found.isPresent()) {
+                return new FixedPageSource(found.get());
+            }
             DataFileReader rows = new DataFileReader(
                     bytes,
                     range.file(),

@@ -26,6 +26,7 @@ final class PendingFile implements AutoCloseable {
     /** A larger page goes in batches. It may repeat one large value for all its rows, which a join holds only once. */
     private static final int WHOLE_PAGE_BYTES_MAX = 16 << 20;
 
+    private final boolean forLookups;
     private final List<WeftColumn> columns;
     private final FileOrigin origin;
     private final DataFileWriter.Destination destination;
@@ -39,9 +40,11 @@ final class PendingFile implements AutoCloseable {
 
     PendingFile(
             List<WeftColumn> columns,
+            boolean forLookups,
             FileOrigin origin,
             Map<String, HyperLogLog> distinct,
             DataFileWriter.Destination destination) {
+        this.forLookups = forLookups;
         this.columns = columns;
         this.origin = origin;
         this.destination = destination;
@@ -125,7 +128,7 @@ final class PendingFile implements AutoCloseable {
 
     private void write(Page page) {
         if (writer == null) {
-            writer = new DataFileWriter(columns.stream().map(WeftColumn::inFile).toList(), destination);
+            writer = new DataFileWriter(columns.stream().map(WeftColumn::inFile).toList(), forLookups, destination);
         }
         writer.write(page);
         for (int channel = 0; channel < columns.size(); channel++) {

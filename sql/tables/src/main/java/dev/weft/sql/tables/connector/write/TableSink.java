@@ -232,6 +232,7 @@ final class TableSink implements ConnectorPageSink {
                         slot,
                         _ -> new PendingFile(
                                 write.columns(),
+                                !write.definition().bucketedBy().isEmpty(),
                                 origin,
                                 distinct,
                                 bytes -> store.create(write.lease(), placement(slot, bytes))))

@@ -140,6 +140,14 @@ public final class DataFileReader implements ConnectorPageSource {
         }
     }
 
+    static ParquetMetadata footerOf(Bytes bytes, FileRef file) {
+        try {
+            return MetadataReader.readFooter(new StoreSource(bytes, file), OPTIONS, Optional.empty(), Optional.empty());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static Stream<String> fieldsOf(FileColumn column) {
         FileColumn stored = storedAs(column);
         return stored.equals(column)

@@ -22,12 +22,15 @@ public final class DataFileWriter implements AutoCloseable {
         FileWriter open(long bytes);
     }
 
-    public DataFileWriter(List<FileColumn> columns, Destination destination) {
+    /** @param forLookups whether single rows will be looked up in it */
+    public DataFileWriter(List<FileColumn> columns, boolean forLookups, Destination destination) {
         this.destination = destination;
         try {
             encoder = columns.stream().anyMatch(FileColumn::isVector)
                     ? new VectorEncoder(columns, new Output())
-                    : new GeneralEncoder(columns, Encoder.GROUP_BYTES, new Output());
+                    : forLookups
+                            ? GeneralEncoder.forLookups(columns, new Output())
+                            : new GeneralEncoder(columns, Encoder.GROUP_BYTES, new Output());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -20,6 +20,8 @@ import org.apache.parquet.schema.MessageType;
 
 /** Encodes with Trino's Parquet writer, which takes columns of any type. */
 final class GeneralEncoder implements Encoder {
+    private static final int SHORT_PAGE_VALUES = 2048;
+
     private final List<StoredType> types;
     private final MessageType schema;
     private final int leaves;
@@ -29,6 +31,21 @@ final class GeneralEncoder implements Encoder {
     private long flushes;
 
     GeneralEncoder(List<FileColumn> columns, long groupBytes, OutputStream out) {
+        this(columns, ParquetWriterOptions.builder().setMaxBlockSize(DataSize.ofBytes(groupBytes)), out);
+    }
+
+    /** Makes an encoder of short pages, since a lookup must unpack a whole page of each column. */
+    static GeneralEncoder forLookups(List<FileColumn> columns, OutputStream out) {
+        return new GeneralEncoder(
+                columns,
+                ParquetWriterOptions.builder()
+                        .setMaxBlockSize(DataSize.ofBytes(GROUP_BYTES))
+                        .setMaxPageValueCount(SHORT_PAGE_VALUES)
+                        .setBatchSize(SHORT_PAGE_VALUES / 2),
+                out);
+    }
+
+    private GeneralEncoder(List<FileColumn> columns, ParquetWriterOptions.Builder options, OutputStream out) {
         types = columns.stream().map(column -> new StoredType(column.type())).toList();
         var converter = new ParquetSchemaConverter(
                 types.stream().map(StoredType::stored).toList(),
@@ -42,10 +59,7 @@ final class GeneralEncoder implements Encoder {
                 this.out,
                 schema,
                 converter.getPrimitiveTypes(),
-                ParquetWriterOptions.builder()
-                        .setMaxBlockSize(DataSize.ofBytes(groupBytes))
-                        .setMaxRowGroupRowCount(GROUP_ROWS)
-                        .build(),
+                options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
                 CompressionCodec.SNAPPY,
                 "weft",
                 Optional.empty(),
