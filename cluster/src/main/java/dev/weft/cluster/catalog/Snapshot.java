@@ -17,16 +17,19 @@ public final class Snapshot {
     private final long revision;
     private final List<String> prefixes;
     private final TreePMap<String, Entry> entries;
+    private final Optional<CatalogReads> reads;
 
-    private Snapshot(long revision, List<String> prefixes, TreePMap<String, Entry> entries) {
+    private Snapshot(
+            long revision, List<String> prefixes, TreePMap<String, Entry> entries, Optional<CatalogReads> reads) {
         this.revision = revision;
         this.prefixes = prefixes;
         this.entries = entries;
+        this.reads = reads;
     }
 
     /** The given prefixes of the catalog before its first transaction. */
     public static Snapshot empty(Collection<String> prefixes) {
-        return new Snapshot(0, List.copyOf(prefixes), TreePMap.empty());
+        return new Snapshot(0, List.copyOf(prefixes), TreePMap.empty(), Optional.empty());
     }
 
     /**
@@ -50,8 +53,7 @@ public final class Snapshot {
     }
 
     public Optional<Entry> get(String key) {
-        checkCovers(key);
-        return Optional.ofNullable(entries.get(key));
+        return only(read(CatalogReads.Kind.KEY, key));
     }
 
     public <T> Optional<T> get(String key, Class<T> type) {
@@ -60,7 +62,51 @@ public final class Snapshot {
 
     /** The entries whose keys start with the prefix, in key order. */
     public List<Entry> scan(String prefix) {
-        checkCovers(prefix);
+        return read(CatalogReads.Kind.PREFIX, prefix);
+    }
+
+    public <T> List<T> scan(String prefix, Class<T> type) {
+        return scan(prefix).stream().map(entry -> entry.as(type)).toList();
+    }
+
+    /** The entry with the greatest key under the prefix, found without a scan. */
+    public Optional<Entry> last(String prefix) {
+        return only(read(CatalogReads.Kind.LAST_OF_PREFIX, prefix));
+    }
+
+    /** A later snapshot: this one without the deleted keys, and then with the written entries. */
+    public Snapshot advance(long toRevision, Collection<Entry> written, Collection<String> deleted) {
+        TreePMap<String, Entry> next = entries.minusAll(deleted);
+        for (Entry entry : written) {
+            next = next.plus(entry.key(), entry);
+        }
+        return new Snapshot(toRevision, prefixes, next, reads);
+    }
+
+    /** The same snapshot, which notes all that is read from it, or from one that is made by advancing it. */
+    public Snapshot notingReadsIn(CatalogReads notes) {
+        return new Snapshot(revision, prefixes, entries, Optional.of(notes));
+    }
+
+    private List<Entry> read(CatalogReads.Kind kind, String name) {
+        List<Entry> found = find(kind, name);
+        reads.ifPresent(notes -> notes.note(kind, name, found));
+        return found;
+    }
+
+    List<Entry> find(CatalogReads.Kind kind, String name) {
+        checkCovers(name);
+        return switch (kind) {
+            case KEY -> entries.get(name) instanceof Entry entry ? List.of(entry) : List.of();
+            case PREFIX -> under(name);
+            case LAST_OF_PREFIX -> {
+                var last = entries.floorEntry(name + Character.MAX_VALUE);
+                yield last != null && last.getKey().startsWith(name) ? List.of(last.getValue()) : List.of();
+            }
+        };
+    }
+
+    private List<Entry> under(String prefix) {
         List<Entry> found = new ArrayList<>();
         for (Entry entry : entries.tailMap(prefix, true).values()) {
             if (!entry.key().startsWith(prefix)) {
@@ -71,25 +117,8 @@ public final class Snapshot {
         return found;
     }
 
-    public <T> List<T> scan(String prefix, Class<T> type) {
-        return scan(prefix).stream().map(entry -> entry.as(type)).toList();
-    }
-
-    /** The entry with the greatest key under the prefix, found without a scan. */
-    public Optional<Entry> last(String prefix) {
-        checkCovers(prefix);
-        return Optional.ofNullable(entries.floorEntry(prefix + Character.MAX_VALUE))
-                .map(found -> found.getValue())
-                .filter(entry -> entry.key().startsWith(prefix));
-    }
-
-    /** A later snapshot: this one without the deleted keys, and then with the written entries. */
-    public Snapshot advance(long toRevision, Collection<Entry> written, Collection<String> deleted) {
-        TreePMap<String, Entry> next = entries.minusAll(deleted);
-        for (Entry entry : written) {
-            next = next.plus(entry.key(), entry);
-        }
-        return new Snapshot(toRevision, prefixes, next);
+    private static Optional<Entry> only(List<Entry> found) {
+        return found.isEmpty() ? Optional.empty() : Optional.of(found.getFirst());
     }
 
     private void checkCovers(String keyOrPrefix) {

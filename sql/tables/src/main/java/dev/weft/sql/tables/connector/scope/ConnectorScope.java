@@ -4,7 +4,9 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Sets;
+import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -38,6 +40,7 @@ import java.util.function.Supplier;
 public final class ConnectorScope implements ConnectorTransactionHandle, StatementScope, AutoCloseable {
     private final String id;
     private final Store store;
+    private final CatalogReads reads = new CatalogReads();
     private final Set<String> keysRead = new HashSet<>();
     private final Set<String> keysKept = new HashSet<>();
     private final Map<String, Entry> versionsRead = new HashMap<>();
@@ -80,9 +83,20 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
             internal.map(InternalQuery::frozen)
                     .ifPresent(tables ->
                             tables.records().forEach((key, json) -> frozen.add(new Entry(key, json, 0, List.of()))));
-            snapshot = base.advance(base.revision(), frozen, List.of());
+            snapshot = base.advance(base.revision(), frozen, List.of()).notingReadsIn(reads);
         }
         return snapshot;
+    }
+
+    /** Gives a scope that has not yet looked at the catalog its snapshot. That is not pinned, so its files may be gone. */
+    public synchronized void readAt(Snapshot unpinned) {
+        Preconditions.checkState(snapshot == null, "The scope has its snapshot");
+        snapshot = unpinned.notingReadsIn(reads);
+    }
+
+    /** All that has been read from its snapshot, and that will be. */
+    public CatalogReads reads() {
+        return reads;
     }
 
     @Override
