@@ -56,6 +56,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
 | [Answers from manifests](answers-from-manifests.md) | Counts and deletions that open no file, and limits that follow the cluster |
 | [Analysts beside training](analysts.md) | A quota of processor time, and queues |
+| [Shared answers](shared-answers.md) | How equal statements are computed once, and why no answer is stale |
+| [The short path](short-path.md) | What a lookup costs without a query |
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
 | [Mending Trino](mending-trino.md) | Why its wrong answers are cured method by method, and what a comparison with DuckDB found |

@@ -99,7 +99,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Sql connect(int gateway) {
-        return Sql.connect(jdbcUrl(gateway));
+        // Another release may not know the property that turns sharing off.
+        return launcher.equals(Distribution.launcher())
+                ? Sql.connect(jdbcUrl(gateway))
+                : Sql.connectSharing(jdbcUrl(gateway), "test");
     }
 
     /** Connects to the first gateway that is neither dead nor paused. */

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** One session with one gateway, through the stock Trino JDBC driver. Arrays come back as lists. */
 public final class Sql implements AutoCloseable {
@@ -33,12 +34,23 @@ public final class Sql implements AutoCloseable {
         return connect(jdbcUrl, "test");
     }
 
+    /** Each statement of this session is computed anew, so that one which is repeated reads its files again. */
     public static Sql connect(String jdbcUrl, String user) {
+        return open(jdbcUrl, user, Map.of("result_sharing", "false"));
+    }
+
+    /** This session takes the results of equal statements, as a client's does by default. */
+    public static Sql connectSharing(String jdbcUrl, String user) {
+        return open(jdbcUrl, user, Map.of());
+    }
+
+    private static Sql open(String jdbcUrl, String user, Map<String, String> properties) {
         try {
             Connection connection = DriverManager.getConnection(jdbcUrl, user, null);
             if (connection instanceof TrinoConnection weft) {
                 // The statements about models then return their rows.
                 weft.setSessionProperty("training_as_updates", "false");
+                properties.forEach(weft::setSessionProperty);
             }
             return new Sql(connection);
         } catch (SQLException e) {

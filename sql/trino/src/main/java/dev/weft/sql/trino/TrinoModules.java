@@ -68,6 +68,8 @@ import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
 import dev.weft.sql.trino.reuse.SharedResults;
+import dev.weft.sql.trino.shortcut.ShortcutModule;
+import dev.weft.sql.trino.shortcut.share.SharingProperty;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.DrainedGate;
 import dev.weft.sql.trino.web.ListeningClients;
@@ -158,6 +160,9 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(UpdatesProperty.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(SharingProperty.class);
             var probes = new Probes(extensions);
             jaxrsBinder(binder).bindInstance(probes);
             jaxrsBinder(binder).bindInstance(new NoClientsNotice(node.membership()));
@@ -302,6 +307,8 @@ final class TrinoModules {
                         Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
+        binder.bind(ListenerSettings.class).toInstance(listenerSettings);
+        binder.install(new ShortcutModule());
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);
         binder.bind(GatewayQueries.class).in(Singleton.class);
     }

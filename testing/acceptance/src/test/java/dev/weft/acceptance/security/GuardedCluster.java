@@ -117,7 +117,7 @@ final class GuardedCluster implements AutoCloseable {
     }
 
     Sql connect(int gateway, String user, String password, String moreParameters) {
-        return Sql.connect(
+        return Sql.connectSharing(
                 "jdbc:trino://%s:%d/weft/main?SSL=true&SSLTrustStorePath=%s&password=%s%s"
                         .formatted(host, port(gateway), certificate, password, moreParameters),
                 user);

@@ -106,6 +106,29 @@ class HiddenRowsTest {
     }
 
     @Test
+    void sharedResultsAndKeptPlansServeOnlyThoseWithTheRights() {
+        admin.execute("CREATE VIEW lent AS SELECT * FROM plain");
+        admin.execute("CREATE ROLE borrowers");
+        admin.execute("GRANT SELECT ON lent TO borrowers");
+        List<String> queries = List.of(
+                "SELECT sum(salary) FROM lent",
+                "SELECT salary FROM lent WHERE id = 5",
+                "SELECT id FROM lent WHERE id IN (5, 1000) AND 1 / (salary - " + SECRET + ") = 0");
+        for (String revocation : List.of("REVOKE borrowers FROM reader", "REVOKE SELECT ON lent FROM borrowers")) {
+            for (String query : queries) {
+                assertThat(admin.rows(query)).isEqualTo(admin.rows(query));
+                refused(query, "Access Denied");
+            }
+            admin.execute("GRANT borrowers TO reader");
+            for (String query : queries) {
+                assertThat(List.of(reader.rows(query), reader.rows(query))).containsOnly(admin.rows(query));
+            }
+            admin.execute(revocation);
+            queries.forEach(query -> refused(query, "Access Denied"));
+        }
+    }
+
+    @Test
     void plansAndStatisticsAreForThoseWhoMayReadTheTables() {
         List<String> statements = List.of(
                 "SHOW STATS FOR plain",

@@ -73,7 +73,7 @@ final class Site implements AutoCloseable {
     }
 
     Sql connect(String user) {
-        return Sql.connect("jdbc:trino://%s/weft/%s".formatted(server().getAuthority(), schema()), user);
+        return Sql.connectSharing("jdbc:trino://%s/weft/%s".formatted(server().getAuthority(), schema()), user);
     }
 
     static Sql withoutSharing(Sql sql) {

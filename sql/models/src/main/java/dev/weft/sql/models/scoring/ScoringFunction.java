@@ -10,6 +10,7 @@ import dev.weft.sql.models.input.ModelArgument;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
+import dev.weft.sql.spi.function.RepeatableHandle;
 import dev.weft.sql.spi.function.SettingsCheckingHandle;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.ClientSetting;
@@ -41,6 +42,7 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,11 +62,16 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         FINAL
     }
 
-    interface ScoringHandle extends SettingsCheckingHandle {
+    interface ScoringHandle extends SettingsCheckingHandle, RepeatableHandle {
         /** The model and its version, as JSON. */
         String subject();
 
         ScoringInput input();
+
+        @Override
+        default Optional<String> ownExpressions() {
+            return Json.read(subject(), Subject.class).model().definition().transform();
+        }
 
         @Override
         default void checkSettings(Supplier<List<Set<ClientSetting>>> dependencies) {

@@ -139,6 +139,32 @@ public final class Admission {
         return find(id).filter(statement -> statement.withinShare).isPresent();
     }
 
+    /** Whether a statement is within its user's share of lookups, whatever its text looks like. */
+    public synchronized boolean takeShare(QueryId id) {
+        return find(id).filter(
+                        statement -> statement.withinShare || isAdmin(statement.user) || shares.take(statement.user))
+                .isPresent();
+    }
+
+    /** Whether a statement is open, and has been neither refused, cancelled nor abandoned. */
+    public synchronized boolean isWanted(QueryId id) {
+        return find(id).filter(statement -> !statement.ended && statement.verdict == null)
+                .isPresent();
+    }
+
+    /** Whether a statement waits for its client to start it, or for a slot while its user has other tickets. */
+    public synchronized boolean isHeldUpByItsUser(QueryId id) {
+        return find(id).filter(statement -> !statement.submitted
+                        || (statement.waitsForSlot()
+                                && lanes.get(statement.lane).ticketsOf(statement.user) > 1))
+                .isPresent();
+    }
+
+    /** Lets go of a statement that the {@link Bypass} has answered. */
+    public synchronized void answered(QueryId id) {
+        find(id).ifPresent(this::discard);
+    }
+
     /** Frees the slot of a statement that will wait for something else, such as a job. */
     public synchronized void leaveLane(QueryId id) {
         find(id).ifPresent(this::leaveLane);
@@ -169,7 +195,7 @@ public final class Admission {
         return new OpenStatement(user, counted);
     }
 
-    /** Chooses a statement's lane once its text has been read, and refuses it now if that lane's line is full. */
+    /** Chooses a statement's lane once its text has been read. */
     synchronized void chooseLane(OpenStatement statement, String text, long bytes) {
         long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
         bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
@@ -181,9 +207,15 @@ public final class Admission {
                 statement.lane = Lane.LOOKUP;
             }
         }
-        if (!lanes.get(statement.lane).hasRoomFor(statement.user)) {
-            throw lineIsFull(statement.lane);
-        }
+    }
+
+    synchronized boolean hasRoom(OpenStatement statement) {
+        return lanes.get(statement.lane).hasRoomFor(statement.user);
+    }
+
+    /** Notes that a statement's client has asked for its results. */
+    synchronized void asked(QueryId id) {
+        find(id).ifPresent(statement -> statement.submitted = true);
     }
 
     synchronized void register(OpenStatement statement, QueryId id) {
@@ -207,7 +239,9 @@ public final class Admission {
      */
     synchronized CompletableFuture<?> submit(QueryId id) {
         return find(id).<CompletableFuture<?>>map(statement -> {
-                    statement.submitted = true;
+                    if (statement.verdict != null) {
+                        return CompletableFuture.completedFuture(null);
+                    }
                     return join(statement, statement.lane).turn().thenAccept(served -> {
                         if (!served && statement.verdict == null) {
                             statement.verdict = lineIsFull(statement.lane);
@@ -417,7 +451,7 @@ public final class Admission {
         return user.equals(Accounts.ADMIN);
     }
 
-    private TrinoException lineIsFull(Lane lane) {
+    TrinoException lineIsFull(Lane lane) {
         return refusal("Too many %s are waiting".formatted(lane.description));
     }
 

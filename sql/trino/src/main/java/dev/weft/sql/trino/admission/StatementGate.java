@@ -37,13 +37,15 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
     private static final String STATEMENT = OpenStatement.class.getName();
 
     private final Admission admission;
+    private final Bypass bypass;
     private final QueryIdGenerator ids;
     private final Audit audit;
 
     @Inject
-    StatementGate(Admission admission, QueryIdGenerator ids, Audit audit) {
+    StatementGate(Admission admission, Bypass bypass, QueryIdGenerator ids, Audit audit) {
         this.audit = audit;
         this.admission = admission;
+        this.bypass = bypass;
         this.ids = ids;
     }
 
@@ -88,6 +90,9 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
             }
             request.setEntityStream(new ByteArrayInputStream(text));
             admission.chooseLane(statement, new String(text, StandardCharsets.ISO_8859_1), headerBytes + text.length);
+            if (!admission.hasRoom(statement) && !bypass.mayAnswer(new String(text, StandardCharsets.UTF_8))) {
+                throw admission.lineIsFull(statement.lane);
+            }
             request.setProperty(STATEMENT, statement);
         } finally {
             if (request.getProperty(STATEMENT) == null) {

@@ -12,7 +12,9 @@ import io.trino.execution.SqlQueryExecution;
 import io.trino.execution.SqlTask;
 import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskStateMachine;
+import io.trino.server.SessionContext;
 import io.trino.spi.QueryId;
+import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +28,11 @@ public final class StatementMemory {
     private static final PrivateField<?> POSTED = PrivateField.of(QueuedStatementResource.class, "queryManager");
     private static final PrivateField<Map<QueryId, ?>> POSTED_BY_ID =
             PrivateField.of(POSTED.field().getType(), "queries");
+    private static final Class<?> POSTED_STATEMENT =
+            (Class<?>) ((ParameterizedType) POSTED_BY_ID.field().getGenericType()).getActualTypeArguments()[1];
+    private static final PrivateField<String> POSTED_TEXT = PrivateField.of(POSTED_STATEMENT, "query");
+    private static final PrivateField<SessionContext> POSTED_CONTEXT =
+            PrivateField.of(POSTED_STATEMENT, "sessionContext");
     private static final PrivateField<Map<QueryId, ?>> TRACKED = PrivateField.of(QueryTracker.class, "queries");
     private static final PrivateField<Queue<?>> ENDED = PrivateField.of(QueryTracker.class, "expirationQueue");
     private static final PrivateField<?> ANALYSIS = PrivateField.of(SqlQueryExecution.class, "analysis");
@@ -61,15 +68,23 @@ public final class StatementMemory {
                 .forEach(query -> clear(query.getQueryId()));
     }
 
-    boolean isKept(QueryId id) {
-        return dispatcher.get().isQueryRegistered(id);
+    public record Posted(String text, SessionContext context) {}
+
+    /** A statement as Trino has understood its request. */
+    public Optional<Posted> posted(QueryId id) {
+        return Optional.ofNullable(POSTED_BY_ID.get(POSTED.get(posted.get())).get(id))
+                .map(found -> new Posted(POSTED_TEXT.get(found), POSTED_CONTEXT.get(found)));
+    }
+
+    public boolean isKept(QueryId id) {
+        return dispatcher.get().getQueryTracker().hasQuery(id);
     }
 
     /**
      * Lets go of a statement that has ended, or was never started. A client that asks about it later is told that it is
      * unknown.
      */
-    void forget(QueryId id) {
+    public void forget(QueryId id) {
         POSTED_BY_ID.get(POSTED.get(posted.get())).remove(id);
         for (QueryTracker<?> tracker : List.of(dispatcher.get().getQueryTracker(), TRACKER.get(queries.get()))) {
             Optional.ofNullable(TRACKED.get(tracker).remove(id)).ifPresent(ENDED.get(tracker)::remove);

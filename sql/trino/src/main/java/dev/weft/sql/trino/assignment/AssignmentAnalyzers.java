@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.tables.parquet.StoredType;
+import dev.weft.sql.trino.admission.Bypass;
 import dev.weft.sql.trino.admission.LongStatements;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.opentelemetry.api.trace.Tracer;
@@ -44,7 +45,7 @@ import java.util.stream.IntStream;
 
 /**
  * Does the part of guarding assignments that needs a statement's syntax or its analysis. It prepares UPDATE and MERGE
- * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query. Since every analysis passes here, it also has {@link LongStatements} count their memory.
+ * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query. Since every analysis passes here, it also has {@link LongStatements} count their memory, and shows them to the {@link Bypass}.
  */
 public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     private static final PrivateField<Map<NodeRef<Table>, Query>> NAMED_QUERIES =
@@ -52,6 +53,7 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
 
     private final TypeCoercion coercion;
     private final Provider<LongStatements> memory;
+    private final Provider<Bypass> bypass;
 
     @Inject
     AssignmentAnalyzers(
@@ -59,9 +61,11 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
             StatementRewrite rewrite,
             Tracer tracer,
             TypeManager types,
-            Provider<LongStatements> memory) {
+            Provider<LongStatements> memory,
+            Provider<Bypass> bypass) {
         super(statementAnalyzers, rewrite, tracer);
         this.memory = memory;
+        this.bypass = bypass;
         coercion = new TypeCoercion(types::getType);
     }
 
@@ -69,6 +73,7 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     protected Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
         Analysis analysis = memory.get().analyze(session, statement, () -> analyzer.apply(encloseValues(statement)));
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
+        bypass.get().analyzed(session, analysis);
         return analysis;
     }
 

@@ -29,16 +29,17 @@ import io.trino.spi.ErrorCode;
 import io.trino.spi.NodeVersion;
 import io.trino.spi.QueryId;
 import io.trino.spi.StandardErrorCode;
+import io.trino.spi.eventlistener.TableInfo;
 import io.trino.spi.resourcegroups.QueryType;
 import jakarta.annotation.PreDestroy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * Records each client's statement when it ends, and also while it runs if that takes long, since its gateway may not
@@ -106,14 +107,27 @@ public final class AuditedStatements extends QueryMonitor {
 
     @Override
     public void queryCompletedEvent(QueryInfo query) {
-        String tables = query.getReferencedTables().stream()
-                .map(table -> String.join(".", table.getCatalog(), table.getSchema(), table.getTable()))
-                .distinct()
-                .collect(Collectors.joining(", "));
+
         recordEnd(
                 new BasicQueryInfo(query),
                 Optional.ofNullable(query.getFailureInfo()),
-                tables.isEmpty() ? null : "Uses " + tables);
+                uses(namesOf(query.getReferencedTables())));
+    }
+
+    /** Records a statement that was answered without a query. */
+    public void recordAnswered(BasicQueryInfo statement, List<String> tables) {
+        record(statement, false, "finished", uses(tables));
+    }
+
+    public static List<String> namesOf(List<TableInfo> tables) {
+        return tables.stream()
+                .map(table -> String.join(".", table.getCatalog(), table.getSchema(), table.getTable()))
+                .distinct()
+                .toList();
+    }
+
+    private static String uses(List<String> tables) {
+        return tables.isEmpty() ? null : "Uses " + String.join(", ", tables);
     }
 
     private void recordLongOnes() {

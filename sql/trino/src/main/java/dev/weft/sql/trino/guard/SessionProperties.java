@@ -16,10 +16,13 @@ import java.util.Set;
  * way of setting a property ends in its decoder, so the rule lies there, and it holds for administrators too.
  */
 public final class SessionProperties {
+    public static final String RESULT_SHARING = "result_sharing";
+
     /** Any value of these is safe. The limits among them can only be lowered. */
     private static final Set<String> FREE = Set.of(
             InternalQuery.REPEATABLE,
             UpdatesProperty.NAME,
+            RESULT_SHARING,
             // SET TIME ZONE sets this one.
             "time_zone_id",
             "small_queries_on_gateway",

@@ -1,7 +1,9 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.inject.Inject;
+import com.google.inject.Provider;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.trino.admission.Bypass;
 import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
 import dev.weft.sql.trino.mend.RangeFrames;
@@ -46,6 +48,7 @@ public final class Optimizers implements PlanOptimizersFactory {
             OneResult oneResult,
             StatsCalculator statistics,
             TaskCountEstimator nodes,
+            Provider<Bypass> bypass,
             PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
@@ -65,8 +68,12 @@ public final class Optimizers implements PlanOptimizersFactory {
                 List.of(new WhenRepeatable(new OrderTwins(twins)), new UnsealSources()));
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
-                workerWait,
                 new BatchScalarCalls(),
+                (plan, context) -> {
+                    bypass.get().drafted(context.session(), plan);
+                    return plan;
+                },
+                workerWait,
                 oneResult,
                 new WhenRepeatable(new NumberLaterSymbolsApart()),
                 new CheckAssignments(planner),
@@ -79,6 +86,11 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new PassStubs(),
                 barriers.around(optimizers),
                 weighPlans);
+    }
+
+    /** The steps that can refuse a statement, or that resolve what its analysis has not. */
+    public List<PlanOptimizer> ofDrafts() {
+        return List.of(new BatchScalarCalls(), new CheckClientSettings());
     }
 
     private static int indexOf(String name, List<PlanOptimizer> optimizers) {

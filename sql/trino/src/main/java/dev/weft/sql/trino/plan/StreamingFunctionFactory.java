@@ -2,7 +2,7 @@ package dev.weft.sql.trino.plan;
 
 import com.google.common.primitives.Ints;
 import dev.weft.sql.spi.function.StreamingProcessors;
-import dev.weft.sql.trino.plan.StreamingFunctionOperator.Channels;
+import dev.weft.sql.trino.plan.FunctionFeed.Channels;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.reuse.SharedResultHandle;
 import dev.weft.sql.trino.reuse.SharedResultOperator;
@@ -63,9 +63,10 @@ record StreamingFunctionFactory(TableFunctionOperatorFactory original) implement
         ConnectorTableFunctionHandle handle = field("functionHandle");
         return new StreamingFunctionOperator(
                 context,
-                channels,
-                () -> provider.getDataProcessor(context.getSession().toConnectorSession(catalog), handle),
-                this.<Boolean>field("pruneWhenEmpty"));
+                new FunctionFeed(
+                        channels,
+                        () -> provider.getDataProcessor(context.getSession().toConnectorSession(catalog), handle),
+                        this.<Boolean>field("pruneWhenEmpty")));
     }
 
     @Override
