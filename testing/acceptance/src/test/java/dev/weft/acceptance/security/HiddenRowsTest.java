@@ -129,6 +129,21 @@ class HiddenRowsTest {
     }
 
     @Test
+    void aChangeOfPasswordEndsAnApplicationsLookupsAtOnce() {
+        admin.execute("CREATE USER shop PASSWORD '%s'".formatted(passwordOf("shop")));
+        admin.execute("GRANT SELECT ON plain TO shop");
+        try (Sql shop = cluster.connect(0, "shop", passwordOf("shop"), "")) {
+            for (int id = 1; id <= 20; id++) {
+                assertThat(shop.longValue("SELECT salary FROM plain WHERE id = " + id))
+                        .isEqualTo(1000 + id);
+            }
+            admin.execute("ALTER USER shop PASSWORD 'another password'");
+            assertThatThrownBy(() -> shop.run("SELECT salary FROM plain WHERE id = 1"))
+                    .hasMessageContaining("Authentication failed");
+        }
+    }
+
+    @Test
     void plansAndStatisticsAreForThoseWhoMayReadTheTables() {
         List<String> statements = List.of(
                 "SHOW STATS FOR plain",

@@ -160,7 +160,16 @@ public final class Admission {
                 .isPresent();
     }
 
-    /** Lets go of a statement that the {@link Bypass} has answered. */
+    /** Opens a short statement that only the {@link Bypass} will see, if there is room. */
+    public synchronized boolean tryToOpen(String user, QueryId id) {
+        if (openByUser.count(user) >= OPEN_EACH_MAX || openByUser.size() >= OPEN_MAX) {
+            return false;
+        }
+        register(open(user, 0), id);
+        return true;
+    }
+
+    /** Lets go of a statement that the {@link Bypass} is done with. */
     public synchronized void answered(QueryId id) {
         find(id).ifPresent(this::discard);
     }

@@ -2,7 +2,6 @@ package dev.weft.sql.trino.shortcut;
 
 import com.google.inject.Inject;
 import dev.weft.sql.trino.shortcut.statement.Answer;
-import io.airlift.concurrent.MoreFutures;
 import io.trino.client.QueryResults;
 import io.trino.client.StatementStats;
 import io.trino.execution.QueryState;
@@ -13,22 +12,16 @@ import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.container.ContainerResponseContext;
 import jakarta.ws.rs.container.ContainerResponseFilter;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Puts the shortcuts' answers into the client protocol, in place of a reply that would say that the statement is queued. */
 @Priority(Priorities.USER - 1)
 public final class ShortcutReplies implements ContainerRequestFilter, ContainerResponseFilter {
-    private static final int WAIT_MILLIS_MAX = 1000;
-
-    /** So many of the server's threads may wait for an answer. Any other client fetches its answer with a second request. */
-    private final Semaphore waitingThreads = new Semaphore(48);
-
     private final Shortcuts shortcuts;
 
     @Inject
@@ -57,35 +50,29 @@ public final class ShortcutReplies implements ContainerRequestFilter, ContainerR
         long start = System.nanoTime();
         Optional<Answer> answer;
         if (request.getMethod().equals("POST")) {
-            shortcuts.offer(id).ifPresent(this::await);
+            shortcuts.offer(id).ifPresent(session -> request.setProperty(FamiliarRequests.SESSION, session));
             answer = shortcuts.fetchAtOnce(id);
         } else {
             answer = shortcuts.fetch(id);
             shortcuts.replied(id, reply);
         }
-        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
-        answer.ifPresent(found -> response.setEntity(new QueryResults(
-                reply.getId(),
-                reply.getInfoUri(),
+        answer.ifPresent(found -> response.setEntity(replyWith(found, id, reply.getInfoUri(), start)));
+    }
+
+    static QueryResults replyWith(Answer answer, QueryId id, URI info, long startNanos) {
+        StatementStats stats = statsOf(answer.effort(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        return new QueryResults(
+                id.id(),
+                info,
                 null,
                 null,
-                found.columns(),
-                found.data(),
-                statsOf(found.effort(), millis),
+                answer.columns(),
+                answer.data(),
+                stats,
                 null,
                 List.of(),
                 null,
-                OptionalLong.empty())));
-    }
-
-    private void await(CompletableFuture<?> news) {
-        if (!news.isDone() && waitingThreads.tryAcquire()) {
-            try {
-                MoreFutures.tryGetFutureValue(news, WAIT_MILLIS_MAX, TimeUnit.MILLISECONDS);
-            } finally {
-                waitingThreads.release();
-            }
-        }
+                OptionalLong.empty());
     }
 
     private static StatementStats statsOf(Answer.Effort effort, long elapsedMillis) {

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.inject.Inject;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.Bypass;
@@ -17,9 +18,11 @@ import dev.weft.sql.trino.shortcut.statement.BriefWork;
 import dev.weft.sql.trino.shortcut.statement.Drafts;
 import dev.weft.sql.trino.shortcut.statement.HeldAnswers;
 import dev.weft.sql.trino.shortcut.statement.QueryText;
+import io.airlift.concurrent.MoreFutures;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.client.QueryResults;
+import io.trino.execution.QueryIdGenerator;
 import io.trino.execution.QueryStateMachine;
 import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
@@ -29,16 +32,20 @@ import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.planner.plan.PlanNode;
 import jakarta.annotation.PreDestroy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Offers each query that a client posts to the shortcuts, and keeps track of it until its client has an answer or it has ended as a query. */
 final class Shortcuts implements Bypass {
     private static final Duration ROUND = Duration.ofMillis(100);
+    private static final int WAIT_MILLIS_MAX = 1000;
 
     /** A session's prepared statements are kept with it, in the list of recent statements. */
     private static final int PREPARED_CHARACTERS_MAX = 2 * QueryText.CHARACTERS_MAX;
@@ -47,6 +54,10 @@ final class Shortcuts implements Bypass {
     private record Open(
             Asker asker, CompletableFuture<Optional<Answer>> outcome, AtomicReference<List<TableInfo>> tables) {}
 
+    /** So many of the server's threads may wait for an answer. Any other client fetches its answer with a second request. */
+    private final Semaphore waitingThreads = new Semaphore(48);
+
+    private final QueryIdGenerator ids;
     private final SessionSupplier sessions;
     private final Admission admission;
     private final StatementMemory memory;
@@ -73,6 +84,7 @@ final class Shortcuts implements Bypass {
     @Inject
     Shortcuts(
             SessionSupplier sessions,
+            QueryIdGenerator ids,
             Admission admission,
             StatementMemory memory,
             Drafts drafts,
@@ -82,6 +94,7 @@ final class Shortcuts implements Bypass {
             SharedAnswers shared,
             AnsweredStatements answered) {
         this.sessions = sessions;
+        this.ids = ids;
         this.admission = admission;
         this.memory = memory;
         this.drafts = drafts;
@@ -98,8 +111,8 @@ final class Shortcuts implements Bypass {
         sweeper.close();
     }
 
-    /** Takes up a statement that has just been posted. The result completes when its outcome is known, or known to take a while. */
-    Optional<CompletableFuture<?>> offer(QueryId id) {
+    /** Takes up a statement that has just been posted, and waits a moment for its outcome. Returns its session, if it was taken up. */
+    Optional<Session> offer(QueryId id) {
         return memory.posted(id).flatMap(posted -> askerOf(id, posted)).map(asker -> {
             var statement = new Open(
                     asker,
@@ -108,12 +121,58 @@ final class Shortcuts implements Bypass {
             open.put(id, statement);
             if (plans.isWorthTrying(asker)) {
                 work.submitInTurn(
-                        asker, () -> plans.answer(asker).ifPresentOrElse(asker::answer, () -> shared.take(asker)));
+                        asker,
+                        () -> plans.answer(asker, new CatalogReads())
+                                .ifPresentOrElse(asker::answer, () -> shared.take(asker)));
             } else {
                 shared.take(asker);
             }
-            return CompletableFuture.anyOf(statement.outcome, asker.waiting());
+            await(CompletableFuture.anyOf(statement.outcome, asker.waiting()));
+            return asker.session();
         });
+    }
+
+    Session sessionLike(Session earlier) {
+        return Session.builder(earlier)
+                .setQueryId(ids.createNextQueryId())
+                .setStart(Instant.now())
+                .build();
+    }
+
+    /** Gives the short path a moment for a statement of which Trino knows nothing. */
+    Optional<Answer> answerAtOnce(Session session, String sql, CatalogReads signIn) {
+        return QueryText.of(
+                        sql,
+                        name -> Optional.ofNullable(
+                                session.getPreparedStatements().get(name)))
+                .map(text -> new Asker(session, text))
+                .filter(asker -> waitingThreads.availablePermits() > 0
+                        && plans.isWorthTrying(asker)
+                        && admission.tryToOpen(asker.user(), asker.id()))
+                .flatMap(asker -> {
+                    try {
+                        work.submitInTurn(
+                                asker,
+                                () -> plans.answer(asker, signIn).ifPresentOrElse(asker::answer, asker::becomeQuery));
+                        await(asker.outcome());
+                    } finally {
+                        asker.becomeQuery();
+                        admission.answered(asker.id());
+                    }
+                    Optional<Answer> answer = asker.outcome().join();
+                    answer.ifPresent(found -> answered.add(asker, found));
+                    return answer;
+                });
+    }
+
+    private void await(CompletableFuture<?> news) {
+        if (!news.isDone() && waitingThreads.tryAcquire()) {
+            try {
+                MoreFutures.tryGetFutureValue(news, WAIT_MILLIS_MAX, TimeUnit.MILLISECONDS);
+            } finally {
+                waitingThreads.release();
+            }
+        }
     }
 
     /** Takes the answer for the reply to the request that posted a statement, if it is there. No other request will follow then. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import com.google.inject.Inject;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.preempt.Stops;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -121,10 +122,14 @@ public final class KeptPlans {
                         asker.session().getSystemProperties().keySet());
     }
 
-    /** It is empty if the statement needs a query, be it only to fail as a query does. */
-    public Optional<Answer> answer(Asker asker) {
+    /**
+     * It is empty if the statement needs a query, be it only to fail as a query does.
+     *
+     * @param signIn what its sender was signed in by, if that was before the statement arrived
+     */
+    public Optional<Answer> answer(Asker asker, CatalogReads signIn) {
         try {
-            return drafts.inTransaction(asker.session(), session -> answer(asker, session));
+            return drafts.inTransaction(asker.session(), session -> answer(asker, session, signIn));
         } catch (RuntimeException e) {
             LOG.debug(e, "No short path for %s", asker.id());
             return Optional.empty();
@@ -136,7 +141,7 @@ public final class KeptPlans {
         plans.cleanUp();
     }
 
-    private Optional<Answer> answer(Asker asker, Session session) {
+    private Optional<Answer> answer(Asker asker, Session session, CatalogReads signIn) {
         QueryText text = asker.text();
         SlotChoice choice = choiceOf(text, session);
         List<Spelling> literals = choice.values(text);
@@ -154,6 +159,9 @@ public final class KeptPlans {
         }
         ConnectorScope scope = drafts.scopeOf(session);
         Snapshot snapshot = scope.snapshot();
+        if (!signIn.holdIn(snapshot)) {
+            return Optional.empty();
+        }
         Deadline limit = Deadline.after(TokenBucketQuota.FREE_PLANNING.dividedBy(2));
         try {
             Kept plan = plans.getIfPresent(key);
