@@ -6,6 +6,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.Relation.View;
 import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -96,6 +97,11 @@ public final class Tables {
             }
         }
         return tables;
+    }
+
+    /** How long a loop that visits every table pauses, so that its cost does not grow with their number. */
+    public static Duration pauseBetweenVisits(Snapshot snapshot) {
+        return Duration.ofMillis(Math.max(1000, snapshot.scan(RELATIONS).size()));
     }
 
     public static Optional<Relation> relation(Snapshot snapshot, SchemaTableName name) {

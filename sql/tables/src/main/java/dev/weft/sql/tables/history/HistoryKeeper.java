@@ -33,7 +33,7 @@ import java.util.function.ToLongFunction;
 /** On the leading gateway, moves tables' earlier versions from the catalog into pages, and lets go of versions and dropped tables whose time is up. */
 public final class HistoryKeeper {
     private static final Logger LOG = Logger.get(HistoryKeeper.class);
-    private static final Duration PAUSE = Duration.ofSeconds(1);
+
     private static final Duration ROOM_KNOWN_FOR = Duration.ofSeconds(3);
     private static final int PAGE_VERSIONS_MAX = 2048;
     private static final int PAGE_TEXT_BYTES_MAX = 1 << 20;
@@ -52,13 +52,17 @@ public final class HistoryKeeper {
     }
 
     public static Registration start(Catalog catalog, Store store, Duration retention) {
+        var room = new HistoryRoom(retention);
         Supplier<Duration> affordable = Suppliers.memoizeWithExpiration(
                 () -> retention.isZero()
                         ? retention
-                        : HistoryRoom.affordable(retention, store.status().nodes()),
+                        : room.affordable(store.status().nodes()),
                 ROOM_KNOWN_FOR);
-        var keeper = new HistoryKeeper(catalog, store, InstantSource.system(), affordable);
-        return BackgroundLoop.start("table-history", () -> PAUSE, () -> {
+        var clock = new CautiousClock(InstantSource.system(), System::nanoTime);
+        var keeper = new HistoryKeeper(catalog, store, clock, affordable);
+        return BackgroundLoop.start("table-history", () -> Tables.pauseBetweenVisits(catalog.latest()), () -> {
+            // A gateway that does not lead must not save up the right to a jump.
+            var _ = clock.instant();
             if (catalog.isLeader()) {
                 unlessOutOfReach(keeper::round);
             }

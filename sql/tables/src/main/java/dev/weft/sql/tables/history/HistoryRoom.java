@@ -2,7 +2,11 @@ package dev.weft.sql.tables.history;
 
 import dev.weft.cluster.base.Heap;
 import dev.weft.store.StoreStatus;
+import io.airlift.log.Logger;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 
 /** History is kept by age only while there is room for it, on the disks and in the leading gateway's memory. */
@@ -10,22 +14,41 @@ final class HistoryRoom {
     /** The most versions in all tables' pages. The collector remembers each one's few files, in about 1.5 kB. */
     static final long VERSIONS_MAX = Heap.BYTES / 16 / 1536;
 
+    private static final Logger LOG = Logger.get(HistoryRoom.class);
+
     /** Retention begins to shorten when a disk has twice this share free, and is zero at this share. */
     private static final double FREE_SHARE_MIN = 0.1;
 
     /** Space takes seconds to come back, in which a write can fill this much. */
     private static final long FREE_BYTES_MIN = 1L << 30;
 
-    private HistoryRoom() {}
+    /** What is given up is gone for good, so a shortage counts only once so many readings in a row have shown it. */
+    private static final int READINGS = 5;
 
-    /** The part of the retention that the fullest disk allows. */
-    static Duration affordable(Duration retention, List<StoreStatus.Node> nodes) {
-        double part = nodes.stream()
+    private final Duration retention;
+    private final Deque<Double> parts = new ArrayDeque<>(Collections.nCopies(READINGS, 1.0));
+
+    HistoryRoom(Duration retention) {
+        this.retention = retention;
+    }
+
+    /** Takes a reading, and returns the part of the retention that the median disk allows. A few full ones stop no write. */
+    Duration affordable(List<StoreStatus.Node> nodes) {
+        boolean wasShort = Collections.max(parts) < 1;
+        parts.removeFirst();
+        parts.addLast(nodes.stream()
                 .mapToDouble(node ->
                         node.freeBytes() / Math.max(FREE_BYTES_MIN, FREE_SHARE_MIN * (node.freeBytes() + node.bytes()))
                                 - 1)
-                .min()
-                .orElse(1);
-        return Duration.ofMillis((long) (retention.toMillis() * Math.clamp(part, 0, 1)));
+                .sorted()
+                .skip(Math.max(0, nodes.size() - 1) / 2)
+                .findFirst()
+                .orElse(1));
+        double part = Math.clamp(Collections.max(parts), 0, 1);
+        if (part < 1 && !wasShort) {
+            LOG.warn(
+                    "Half of the disks are short of room, so earlier versions and dropped tables go before their time");
+        }
+        return Duration.ofMillis((long) (retention.toMillis() * part));
     }
 }

@@ -28,7 +28,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,12 +121,32 @@ final class HistoryKeeperTest {
 
     @ParameterizedTest
     @CsvSource({"500, 400", "200, 400", "150, 200", "100, 0", "5, 0"})
-    void theFullestDiskShortensTheRetention(long freeOfAThousandGigabytes, long seconds) {
+    void aLastingShortageOnMostDisksShortensTheRetention(long freeOfAThousandGigabytes, long seconds) {
         var empty = new StoreStatus.Node("a", 0, 0, 1000L << 30, 0, 0);
         var fullest = new StoreStatus.Node(
                 "b", 1, (1000 - freeOfAThousandGigabytes) << 30, freeOfAThousandGigabytes << 30, 0, 0);
 
-        assertThat(HistoryRoom.affordable(RETENTION, List.of(empty, fullest))).hasSeconds(seconds);
+        var room = new HistoryRoom(RETENTION);
+
+        assertThat(Stream.generate(() -> room.affordable(List.of(empty, empty, fullest)))
+                        .limit(9))
+                .containsOnly(RETENTION);
+        assertThat(Stream.generate(() -> room.affordable(List.of(empty, fullest, fullest)))
+                        .limit(9))
+                .startsWith(RETENTION)
+                .endsWith(Duration.ofSeconds(seconds));
+    }
+
+    @Test
+    void aClockThatJumpsAheadIsFollowedSlowly() {
+        Instant start = now;
+        AtomicLong nanos = new AtomicLong();
+        var clock = new CautiousClock(() -> now, nanos::get);
+
+        now = now.plus(Duration.ofDays(2));
+        nanos.set(Duration.ofSeconds(5).toNanos());
+
+        assertThat(clock.instant()).isEqualTo(start.plusSeconds(10));
     }
 
     private void commitASecondLater(TableDefinition definition) {

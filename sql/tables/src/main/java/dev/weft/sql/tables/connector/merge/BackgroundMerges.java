@@ -54,7 +54,8 @@ public final class BackgroundMerges implements AutoCloseable {
                 () -> mostHaveRoom(store.status().nodes()), Duration.ofSeconds(3));
         this.merger = merger;
         this.expiry = new MergeRecordExpiry(node, changes);
-        this.loop = BackgroundLoop.start("merge-check", () -> PAUSE, this::check);
+        this.loop = BackgroundLoop.start(
+                "merge-check", () -> Tables.pauseBetweenVisits(node.catalog().latest()), this::check);
     }
 
     private static boolean mostHaveRoom(List<StoreStatus.Node> nodes) {

@@ -77,6 +77,10 @@ final class MergePlanner {
             boolean left = urge == Urge.GROWING && !newestOfPartition.containsKey(chain.partition());
             steps.addAll(new MergePolicy(definition.bucketCount(), left ? Urge.AT_REST : urge).steps(members));
         });
+        if (urge == Urge.AT_REST && steps.stream().anyMatch(MergeStep::deals)) {
+            // A join may be a file's last write, so it waits for what the deal adds to its chain.
+            return steps.stream().filter(MergeStep::deals).toList();
+        }
         return urge == Urge.ASKED || isWorthwhile(steps) ? steps : List.of();
     }
 

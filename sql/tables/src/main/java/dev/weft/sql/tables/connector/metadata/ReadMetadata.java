@@ -288,7 +288,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
     /** Empty unless the version is named by a number, by a time in the life of a stored table, or by the tag of a model that exists. */
     private OptionalLong versionNumber(ConnectorSession session, SchemaTableName name, ConnectorTableVersion version) {
         if (version.getPointerType() == PointerType.TEMPORAL) {
-            return nameResolver.versionAt(name, Moments.epochMillis(session, version));
+            return nameResolver.versionAt(name, AsOfTime.epochMillis(session, version));
         }
         if (version.getVersionType() instanceof VarcharType) {
             return nameResolver.versionTagged(name.getSchemaName(), ((Slice) version.getVersion()).toStringUtf8());

@@ -12,8 +12,8 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 
 /** Reads the value after {@code FOR TIMESTAMP AS OF}. */
-final class Moments {
-    private Moments() {}
+final class AsOfTime {
+    private AsOfTime() {}
 
     /** A date, or a timestamp without a zone, is taken to be in the session's zone. */
     static long epochMillis(ConnectorSession session, ConnectorTableVersion asOf) {
