@@ -34,9 +34,9 @@ public final class SteadyLoad implements AutoCloseable {
         outcomes.addAll(crowd.run(perSecond, seconds, false).outcomes());
     }
 
-    /** The table of the files of the table to which the analysts append. */
-    public String appendedFiles() {
-        return shop.ordersTable("$files");
+    /** The table of the versions of the table to which the analysts append. */
+    public String appendedVersions() {
+        return shop.ordersTable("$versions");
     }
 
     public long wrongAnswers() {

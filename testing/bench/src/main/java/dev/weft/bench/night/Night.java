@@ -48,6 +48,12 @@ public final class Night implements Callable<Integer> {
     private static final int TABLE_COPIES = 3;
     private static final int DISK_BLOCK_BYTES = 4096;
 
+    /** History keeps a row as it was appended, and as each merge wrote it. */
+    private static final int WRITES_MAX = 5;
+
+    /** A version also keeps the rest of its file's last block, its manifest, and its share of the manifests that join those. */
+    private static final int BLOCKS_PER_VERSION = 3;
+
     /** What one statement may add to one gateway's audit log. */
     private static final double AUDIT_KILOBYTES_MAX = 0.8;
 
@@ -107,8 +113,11 @@ public final class Night implements Callable<Integer> {
         Freight freight = new Freight(millions, (long) (millions * 50_000), (long) (millions * 100_000), seed);
         figures.put("seed", seed);
         try (QuietRun quiet = new QuietRun(quietCores, sql -> prepare(sql, freight));
-                LocalCluster cluster =
-                        LocalCluster.of(NODES).threads(1).memory(memory).start()) {
+                LocalCluster cluster = LocalCluster.of(NODES)
+                        .threads(1)
+                        .memory(memory)
+                        .options("--retention", "1d")
+                        .start()) {
             print("seed %d; the nodes are in %s", seed, cluster.dir());
             runNight(cluster, freight, quiet);
             judgeGrowth(cluster);
@@ -238,10 +247,12 @@ public final class Night implements Callable<Integer> {
         try (Sql sql = cluster.connect()) {
             sql.execute("INSERT INTO freight_shipments SELECT * FROM %s LIMIT 1000"
                     .formatted(freight.generated("shipments")));
-            String bytes = "SELECT sum((bytes + %1$d - 1) / %1$d * %1$d) FROM ".formatted(DISK_BLOCK_BYTES);
+            String bytes = "SELECT %d * max(bytes) + %d * count(*) FROM "
+                    .formatted(WRITES_MAX, BLOCKS_PER_VERSION * DISK_BLOCK_BYTES);
             gauges.add(
                     "appended_tables_kilobytes",
-                    (sql.longValue(bytes + load.appendedFiles()) + sql.longValue(bytes + "\"freight_shipments$files\""))
+                    (sql.longValue(bytes + load.appendedVersions())
+                                    + sql.longValue(bytes + "\"freight_shipments$versions\""))
                             / 1000);
             lastSeen = Bits.latest(sql);
             gauges.add("version", lastSeen.version());
@@ -277,7 +288,7 @@ public final class Night implements Callable<Integer> {
     }
 
     /**
-     * Appends explain their own files' blocks, and statements their lines in the audit log. The catalog's log grows until it
+     * Appends explain their rows and their versions, and statements their lines in the audit log. The catalog's log grows until it
      * is cut, so it counts by how much higher it gets in the second half of the night than in the first. That can understate its
      * growth by half, so it must also be cut in time.
      */
