@@ -27,7 +27,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
 | [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
 | [Searching](searching.md) | How trials share a scan, and why they are ordinary jobs |
-| [Scoring](scoring.md) | How a model that fits on no node predicts |
+| [Scoring](scoring.md) | How a model that fits on no node predicts, on every core, and in an expression |
+| [Explaining and drift](explaining-and-drift.md) | What each column adds to a prediction, and when rows count as having drifted |
 
 | Speed and memory | |
 |---|---|

@@ -57,6 +57,45 @@ each with megabytes of activations, so a holder refuses more than eight waiting 
 Two endless queries with a model of 69 MB, on two nodes that each train with one thread, one run each: the scoring threads took 1.9 cores in all without the quota, and 0.20 with it.
 The first version of that test passed without the quota too, as it counted the queries' start as time in which they had been held back.
 
+## Using every core, and columns in proportion
+
+Profiles showed the kernels idle in three ways: neighbouring rows were scored on one core, the encoder was rebuilt for each page at the square of the columns, and each key of an embedding went through a cache of its own.
+We took 8-bit products for a fourth gap, wrongly. They were in use, but a version's size was counted in floats, so 42 MB of packed weights were thought too large to copy, and every layer crossed the network.
+
+The figures are for three nodes of two threads and 4 GB, on six cores of a Zen 5 EPYC that was overloaded threefold, so processor time says more than wall time. Each is the range of the second and third run.
+First runs took up to three times as long. The two builds ran minutes apart on the same stored versions, and the checksums of all predictions were equal, but for the `LIMIT`, which may take any rows.
+
+| Work | Before: wall s | Processor s | After: wall s | Processor s |
+|---|--:|--:|--:|--:|
+| 42 M parameters in 8 bits, 20,000 neighbouring rows | 16.1 to 16.7 | 18.4 | 2.2 to 2.4 | 7.0 to 7.1 |
+| The same, scattered rows † | 7.8 to 8.1 | 19.3 to 19.5 | 2.3 to 2.9 | 7.7 to 8.3 |
+| The same, a `LIMIT` † | 18.5 to 19.9 | 17.5 to 18.4 | 2.1 | 7.0 to 7.3 |
+| The same, a table of 8,000 rows | 7.3 to 7.5 | 7.4 to 7.5 | 1.1 to 1.2 | 3.0 to 3.4 |
+| 500 columns with bins, 100,000 rows † | 11.7 to 12.9 | 41 to 43 | 3.8 to 4.2 | 14 |
+| 100 columns with bins (2,100 inputs), 1 M rows | 6.8 to 7.0 | 26 to 29 | 5.1 to 6.1 | 24 to 28 |
+| Its `feature_importance` (one run after) | 22 to 27 | 57 to 61 | 10.7 | 34 |
+| 100 columns without bins | not run | | 3.2 | 12.7 to 12.9 |
+| The same, called in an expression | | | 2.9 to 3.3 | 11.4 to 12.3 |
+| Two embeddings, 3 M rows † | 7.3 to 7.8 | 22 to 22.5 | 3.9 to 4.0 | 13.5 to 14.3 |
+
+† Before chunks were fitted to the cache.
+
+We did not time each change alone, but the rows separate most. Copying the 8-bit weights, with the reuse of matrices, gives the large model's factor of 2.6 in processor time. Sharing a slice between a node's two threads took the small table
+to 1.55 s, and dealing its rows to all nodes to 1.15 s. The 500 columns show the cached encoder, and the embeddings mostly the whole copy.
+
+- **Where to be parallel.** Several slices under way would have needed each function to be thread-safe, and held more results. Instead `Scorer` shares one slice with whichever paced threads are free. That adds no thread, so the bounds on memory and the quota stay, and it needs no estimate.
+- **Dealing.** Trino's round-robin exchange deals whole pages, of which 20,000 rows make very few, so we hash a row number. The exchange goes in before Trino's own, which plan around it. Our first version missed it behind a projection, and left a small table on the gateway.
+- **Encoding a column at a time lost at first.** With 2,100 inputs it took 35 to 41 s where rows had taken 26 to 29, since each column strode through a chunk of 4 MB. Chunks that fit the cache, and searching the knots of all rows in step, won that back and little more.
+
+PyTorch takes 0.26 ms of a core for a row of the large model in bfloat16, and we take 0.35. Around the products, scaling the segments' sums, rounding the activations and element-wise passes take most of the rest.
+For 100 columns without bins PyTorch takes 0.73 µs for a row that is already in memory, and we take 12.8. Of that, 62% is outside the scoring threads, nearly all in reading Parquet, and Snappy alone is 28%. So no work on scoring alone can bring that within three times.
+
+## predict in an expression
+
+A scalar function of Trino's sees one row at a time, for which a large model would read all its weights. Its type also could not follow the model's label. Rewriting the text would have to repeat SQL's rules for joins, groups and windows.
+So analysis asks the table function for the call's type, and the first optimizer puts that function beneath the projection or filter. Users expect a condition on a view to come before a scalar function, so conditions and limits now pass beneath both forms.
+The price is that a call is made for every row that reaches it, whatever a `CASE` chooses, and that none can stand in a lambda.
+
 ## evaluate
 
 A table function that sees all rows runs on one node. We split it in the plan: a partial step where the rows are, and a
