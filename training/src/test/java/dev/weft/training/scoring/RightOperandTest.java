@@ -15,8 +15,10 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.Products;
 import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.PartWriter;
 import dev.weft.training.version.StoredTile;
+import dev.weft.training.version.VersionManifest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -45,9 +47,13 @@ final class RightOperandTest {
         Matrix left = normal(ROWS.length());
         Matrix weights = normal(SIDE);
         try (ClusterNode node = new MemoryCluster().addNode();
-                Store store = StoreNode.start(node, directory)) {
+                Store store = StoreNode.start(node, directory);
+                var threads = new ScoringThreads(1)) {
             List<StoredTile> tiles = write(weights, store);
             var cache = new PanelCache(store, node.clock(), 1L << 30);
+            var holders =
+                    new RemoteProducts(node, store, cache, threads).of(VersionManifest.of(tiles, LossHistory.EMPTY));
+            assertThat(store.holders(tiles.getFirst().file())).isNotEmpty();
             for (Summation summation : List.of(Summation.FLOAT32, Summation.inOrder(Quantization.SIGNED))) {
                 Matrix expected = Matrix.zeros(ROWS.length(), SIDE);
                 Products.multiply(left, false, weights, transposed, expected, false, summation, 0);
@@ -59,6 +65,12 @@ final class RightOperandTest {
                 }
                 assertThat(sums.data().mismatch(expected.data()))
                         .as("the first byte that differs")
+                        .isEqualTo(-1);
+
+                sums.clear();
+                holders.multiply(left, RightOperand.allOf(tiles, transposed, SIDE, summation), sums);
+                assertThat(sums.data().mismatch(expected.data()))
+                        .as("the first that differs on the tiles' holder")
                         .isEqualTo(-1);
             }
         }

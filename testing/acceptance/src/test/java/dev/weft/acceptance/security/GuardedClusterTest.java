@@ -690,6 +690,30 @@ final class GuardedClusterTest {
     }
 
     @Test
+    void aCallInAnExpressionNeedsTheRightToScoreOfWhoeverWroteIt() {
+        Sql owner = ownerOf("wharf");
+        Sql rhea = user("rhea", 0);
+        owner.execute("CREATE MODEL delays WITH (label = 'late') AS SELECT amount, late FROM wharf.pay");
+        owner.run("TRAIN MODEL delays FOR 2 ITERATIONS");
+        String call = "SELECT predict('delays', ROW(1 AS amount)).model_version AS version";
+        owner.execute("CREATE VIEW wharf.scored AS " + call);
+        owner.execute("GRANT SELECT ON TABLE wharf.scored TO rhea");
+        denied(
+                rhea,
+                call,
+                call.replace("predict", "explain_prediction"),
+                "SELECT * FROM TABLE(drift('delays', TABLE(SELECT 1 AS amount)))");
+        assertThat(rhea.longValue("TABLE wharf.scored")).isEqualTo(2);
+
+        owner.execute("GRANT SCORE ON MODEL delays TO rhea");
+        assertThat(rhea.longValue(call)).isEqualTo(2);
+        owner.run("TRAIN MODEL delays FOR 1 ITERATIONS");
+        assertThat(rhea.longValue(call)).isEqualTo(3);
+        owner.execute("DROP VIEW wharf.scored");
+        owner.execute("DROP MODEL delays");
+    }
+
+    @Test
     void aCloneNeedsTheWeightsAndTheSourceAndReadsWithItsOwnOwnersRights() {
         Sql owner = ownerOf("lab");
         Sql carl = user("carl", 1);
