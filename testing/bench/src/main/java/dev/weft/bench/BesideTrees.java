@@ -1,6 +1,7 @@
 package dev.weft.bench;
 
 import dev.weft.bench.results.ResultFile;
+import dev.weft.bench.workload.Resources;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;

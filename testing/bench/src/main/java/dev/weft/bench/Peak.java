@@ -1,6 +1,7 @@
 package dev.weft.bench;
 
 import dev.weft.bench.kernels.IntegerPeak;
+import dev.weft.bench.workload.Resources;
 import dev.weft.harness.Command;
 import java.io.IOException;
 import java.io.UncheckedIOException;

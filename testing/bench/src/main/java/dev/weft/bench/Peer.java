@@ -2,6 +2,8 @@ package dev.weft.bench;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.bench.workload.Python;
+import dev.weft.bench.workload.Resources;
 import dev.weft.bench.workload.Workload;
 import dev.weft.harness.Command;
 import java.nio.file.Path;

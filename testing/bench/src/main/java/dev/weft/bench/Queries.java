@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.bench.workload.Tpch;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;

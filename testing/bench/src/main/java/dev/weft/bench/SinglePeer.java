@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.bench.workload.Resources;
 import dev.weft.cluster.base.Json;
 import dev.weft.harness.Command;
 import dev.weft.harness.Sql;

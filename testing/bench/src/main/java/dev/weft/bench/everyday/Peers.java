@@ -1,7 +1,7 @@
 package dev.weft.bench.everyday;
 
-import dev.weft.bench.Python;
-import dev.weft.bench.Resources;
+import dev.weft.bench.workload.Python;
+import dev.weft.bench.workload.Resources;
 import dev.weft.cluster.base.Json;
 import dev.weft.harness.Command;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.weft.bench.everyday;
 
-import dev.weft.bench.Tpch;
+import dev.weft.bench.workload.Tpch;
 import dev.weft.harness.Sql;
 import java.util.ArrayList;
 import java.util.List;

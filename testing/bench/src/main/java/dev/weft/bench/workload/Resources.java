@@ -1,4 +1,4 @@
-package dev.weft.bench;
+package dev.weft.bench.workload;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +12,8 @@ public final class Resources {
     private Resources() {}
 
     public static String text(String name) {
-        try (InputStream in = Resources.class.getResourceAsStream(name)) {
+        try (InputStream in = Resources.class.getResourceAsStream(
+                Path.of("/dev/weft/bench").resolve(name).toString())) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,4 +1,4 @@
-package dev.weft.bench;
+package dev.weft.bench.workload;
 
 import dev.weft.harness.Command;
 import java.util.Optional;

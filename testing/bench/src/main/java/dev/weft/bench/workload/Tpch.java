@@ -1,4 +1,4 @@
-package dev.weft.bench;
+package dev.weft.bench.workload;
 
 import static java.util.stream.Collectors.joining;
 
