@@ -73,3 +73,14 @@ Our first rule for stray quotes, that each line has the header's width, would al
 **Parquet.** One `FileType` says what a column means, unites it with other files', and plans its conversion. Loads and attached folders share it. Hive's own coercions were not used, because they round without a word.
 A duration could have been a decimal of seconds, but that is again a bare number, and would be appended to a column of nanoseconds. Brotli and LZ4 come from libraries that were on the class path already.
 Of 87 files from Apache's parquet-testing, 60 load. The others are damaged on purpose, encrypted, too large, or have types, encodings or old forms of lists that Weft does not read, and no load's refusal is a Java error.
+
+## Shortcuts for plain values
+
+**The problem.** 517 MB of CSV took 17.3 s into a new table and 9.9 s into an existing one. Guessing was 53% of the nodes' samples: each value of a column of integers became a string, a double and three `BigDecimal`s.
+
+Guessing from a sample was never an option, since the whole file must have its say. Nor did we want a second set of rules. So `PlainValues` only ever says yes: a numeral or a time in the usual spelling surely fits certain types, and all other
+guesses are tested as before. Those that a column does not fit are gone after its first values, so the slow tests hardly run. The same class reads such values for the load itself. `PlainValuesTest` compares both with the general parsers.
+
+After that, guessing was 24% of the samples, and nearly half of it a surprise: every date went through the regular expression for numbers such as `12 kg`, with a checkpoint in each of its loops. A look at the bytes now comes first,
+there and in the tests for `NA` and for a repeated header.
+

@@ -29,7 +29,12 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
         return text.length() > 0
                 && text.length() <= MISSING_BYTES_MAX
                 && !NumberForms.isDigit(text.getByte(text.length() - 1))
+                && mayBeginMissing(text.getByte(0))
                 && MISSING.contains(text.toStringAscii().strip().toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean mayBeginMissing(byte c) {
+        return c == 'n' || c == 'N' || !(NumberForms.isLetter(c) || NumberForms.isDigit(c));
     }
 
     boolean isNull(Slice text) {

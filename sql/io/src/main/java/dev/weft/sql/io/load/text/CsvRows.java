@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load.text;
 
 import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
 import java.util.List;
 
 /** CSV records, each of which must have one field for each column. */
@@ -78,10 +79,19 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
             String name = names.get(column);
             if (text == null
                     || text.length() < name.length()
+                    || isLongerWord(text, name)
                     || !text.toStringUtf8().replace("\uFEFF", "").strip().equalsIgnoreCase(name)) {
                 return false;
             }
         }
         return names.size() > 1;
+    }
+
+    /** Spares most rows the making of a string: plain text that nothing pads is the name only if it has the name's length. */
+    private static boolean isLongerWord(Slice text, String name) {
+        return text.length() > name.length()
+                && text.getByte(0) > ' '
+                && text.getByte(text.length() - 1) > ' '
+                && SliceUtf8.isAscii(text);
     }
 }

@@ -46,15 +46,15 @@ public interface FieldParser {
         return switch (type) {
             case BooleanType _ -> (text, out) -> type.writeBoolean(out, ValueSyntax.bool(word(text)));
             case BigintType _, IntegerType _, SmallintType _, TinyintType _ ->
-                (text, out) -> type.writeLong(out, Long.parseLong(word(text)));
+                (text, out) -> type.writeLong(out, integer(text));
             case RealType real -> (text, out) -> real.writeFloat(out, ValueSyntax.floatValue(word(text)));
-            case DoubleType _ -> (text, out) -> type.writeDouble(out, ValueSyntax.doubleValue(word(text)));
+            case DoubleType _ -> (text, out) -> type.writeDouble(out, floating(text));
             case DecimalType decimal -> (text, out) -> writeDecimal(decimal, ValueSyntax.decimal(word(text)), out);
             case NumberType _ -> (text, out) -> type.writeObject(out, number(word(text)));
-            case DateType _ -> (text, out) -> type.writeLong(out, TimeParsers.day(word(text), order));
+            case DateType _ -> (text, out) -> type.writeLong(out, day(text, order));
             case TimeType time -> (text, out) -> TimeParsers.time(time, word(text), out);
             case TimeWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTime(time, word(text), out);
-            case TimestampType time -> (text, out) -> TimeParsers.timestamp(time, word(text), order, out);
+            case TimestampType time -> (text, out) -> writeTimestamp(time, text, order, out);
             case TimestampWithTimeZoneType time ->
                 (text, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
             case UuidType _ ->
@@ -69,6 +69,10 @@ public interface FieldParser {
             case RowType row -> NestedParsers.rowOf(row, order);
             default -> ofEnginesType(type);
         };
+    }
+
+    static boolean isNested(Type type) {
+        return type instanceof ArrayType || type instanceof MapType || type instanceof RowType;
     }
 
     static boolean isJson(Type type) {
@@ -98,6 +102,30 @@ public interface FieldParser {
                     throw new IllegalArgumentException();
                 };
         };
+    }
+
+    private static long integer(Slice text) {
+        long plain = PlainValues.integer(text);
+        return plain == PlainValues.OTHER ? Long.parseLong(word(text)) : plain;
+    }
+
+    private static double floating(Slice text) {
+        double plain = PlainValues.floating(text);
+        return Double.isNaN(plain) ? ValueSyntax.doubleValue(word(text)) : plain;
+    }
+
+    private static long day(Slice text, DateOrder order) {
+        long plain = PlainValues.day(text);
+        return plain == PlainValues.OTHER ? TimeParsers.day(word(text), order) : plain;
+    }
+
+    private static void writeTimestamp(TimestampType type, Slice text, DateOrder order, BlockBuilder out) {
+        long plain = type.isShort() ? PlainValues.micros(text, type.getPrecision()) : PlainValues.OTHER;
+        if (plain == PlainValues.OTHER) {
+            TimeParsers.timestamp(type, word(text), order, out);
+        } else {
+            type.writeLong(out, plain);
+        }
     }
 
     private static TrinoNumber number(String text) {

@@ -71,8 +71,24 @@ public final class NumberForms {
     static boolean isDressed(Slice text) {
         return text.length() > 0
                 && text.length() <= DRESSED_BYTES_MAX
-                && !Character.isLetter((char) Math.max(0, text.getByte(0)))
+                && !isLetter(text.getByte(0))
+                && !goesOnAfterDigits(text)
                 && DRESSED.matcher(text.toStringUtf8()).matches();
+    }
+
+    /** A unit follows a space, and a minus after digits is the end. So dates, and codes such as 3-HIGH and 4F2A, need no regular expression. */
+    private static boolean goesOnAfterDigits(Slice text) {
+        for (int at = 1; at < text.length(); at++) {
+            byte c = text.getByte(at);
+            if (isDigit(text.getByte(at - 1)) && (c == '-' ? at + 1 < text.length() : isLetter(c))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static boolean isLetter(byte c) {
+        return c > 0 && Character.isLetter((char) c);
     }
 
     static String withoutPadding(String text) {

@@ -33,6 +33,10 @@ public final class TextReader {
     /** A record that cannot be loaded. The problem names its file and line. */
     public record BadRow(long line, String problem, Slice record) {}
 
+    private record Column(Type type, FieldParser parser, boolean isNumber, boolean holdsText) {}
+
+    private record Columns(List<Column> all, boolean areNested) {}
+
     private final TextRows rows;
     private final Conventions conventions;
     private final boolean skipsBadRows;
@@ -45,12 +49,12 @@ public final class TextReader {
 
     /** The next page of rows, or null when no rows are left. */
     public Page nextPage(List<Type> types) {
-        List<FieldParser> parsers = parsers(types);
+        Columns columns = columns(types);
         var page = new PageBuilder(types);
         while (!page.isFull() && nextRow()) {
             // If bad rows are skipped, each row is checked first, because a page cannot take back half a row.
-            if (!skipsBadRows || problem(types, parsers).isEmpty()) {
-                write(types, parsers, page::getBlockBuilder);
+            if (!skipsBadRows || problem(columns).isEmpty()) {
+                write(columns, page::getBlockBuilder);
                 page.declarePosition();
             }
         }
@@ -59,11 +63,11 @@ public final class TextReader {
 
     /** The next record that {@link #nextPage} would skip. */
     public Optional<BadRow> nextBadRow(List<Type> types) {
-        List<FieldParser> parsers = parsers(types);
+        Columns columns = columns(types);
         Optional<TextException> problem = Optional.empty();
         try {
             while (problem.isEmpty() && rows.next()) {
-                problem = problem(types, parsers);
+                problem = problem(columns);
             }
         } catch (TextException e) {
             problem = Optional.of(e);
@@ -92,10 +96,13 @@ public final class TextReader {
         return byName;
     }
 
-    private List<FieldParser> parsers(List<Type> types) {
-        return types.stream()
-                .map(type -> FieldParser.of(type, conventions.order()))
-                .toList();
+    private Columns columns(List<Type> types) {
+        return new Columns(
+                types.stream()
+                        .map(type -> new Column(
+                                type, FieldParser.of(type, conventions.order()), isNumber(type), holdsText(type)))
+                        .toList(),
+                types.stream().anyMatch(FieldParser::isNested));
     }
 
     private boolean nextRow() {
@@ -110,31 +117,36 @@ public final class TextReader {
         }
     }
 
-    private Optional<TextException> problem(List<Type> types, List<FieldParser> parsers) {
+    private Optional<TextException> problem(Columns columns) {
         try {
-            write(types, parsers, column -> types.get(column).createBlockBuilder(null, 1));
+            write(columns, column -> columns.all().get(column).type().createBlockBuilder(null, 1));
             return Optional.empty();
         } catch (TextException e) {
             return Optional.of(e);
         }
     }
 
-    private void write(List<Type> types, List<FieldParser> parsers, IntFunction<BlockBuilder> output) {
-        NestedParsers.inOneRecord(() -> writeFields(types, parsers, output));
+    private void write(Columns columns, IntFunction<BlockBuilder> output) {
+        if (columns.areNested()) {
+            NestedParsers.inOneRecord(() -> writeFields(columns.all(), output));
+        } else {
+            writeFields(columns.all(), output);
+        }
     }
 
-    private void writeFields(List<Type> types, List<FieldParser> parsers, IntFunction<BlockBuilder> output) {
-        for (int column = 0; column < types.size(); column++) {
+    private void writeFields(List<Column> columns, IntFunction<BlockBuilder> output) {
+        for (int column = 0; column < columns.size(); column++) {
             Slice text = rows.field(column);
-            Type type = types.get(column);
-            if (text == null || meansNull(text, type, rows.form(column))) {
+            Column target = columns.get(column);
+            Type type = target.type();
+            if (text == null || meansNull(text, target.holdsText(), rows.form(column))) {
                 output.apply(column).appendNull();
                 continue;
             }
-            boolean isNumber = isNumber(type);
+            boolean isNumber = target.isNumber();
             Slice value = isNumber ? conventions.numeral(ValueSyntax.trim(text), rows.form(column)) : text;
             try {
-                parsers.get(column).parse(value, output.apply(column));
+                target.parser().parse(value, output.apply(column));
             } catch (NestedParsers.TooManyOmissions e) {
                 throw rows.fault(column, e.getMessage());
             } catch (RuntimeException _) {
@@ -147,11 +159,10 @@ public final class TextReader {
     }
 
     /** Quotes make text of what would mean NULL, and spaces are text, but only in a column that can hold text. */
-    private boolean meansNull(Slice text, Type type, TextRows.Form form) {
+    private boolean meansNull(Slice text, boolean holdsText, TextRows.Form form) {
         if (form == TextRows.Form.FOLDER) {
             return false;
         }
-        boolean holdsText = type instanceof VarcharType || type instanceof CharType || type instanceof VarbinaryType;
         return conventions.isNull(text)
                 ? form == TextRows.Form.BARE || !holdsText
                 : !holdsText
@@ -167,6 +178,10 @@ public final class TextReader {
                 && (NumberForms.isCode(numeral)
                         || NumberForms.isTooLongFor(type, numeral)
                         || form == TextRows.Form.JSON_STRING && NumberForms.mayBeCode(numeral));
+    }
+
+    private static boolean holdsText(Type type) {
+        return type instanceof VarcharType || type instanceof CharType || type instanceof VarbinaryType;
     }
 
     private static boolean isNumber(Type type) {

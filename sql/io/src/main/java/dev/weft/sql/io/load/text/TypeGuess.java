@@ -45,6 +45,7 @@ public enum TypeGuess {
 
     static final long TIMES = between(DATE, ZONED_NANO_TIMESTAMP);
     private static final long NUMBERS = between(BIGINT, DECIMAL_30);
+    private static final long OF_PLAIN_TIMES = between(TIMESTAMP, NANO_TIMESTAMP) | between(ANY_ORDER, MONTH_FIRST);
 
     /** What a JSON string may be. It is no number, however much it looks like one. */
     static final long OF_STRINGS = TIMES | between(VARCHAR, MONTH_FIRST);
@@ -95,13 +96,44 @@ public enum TypeGuess {
 
     /** @param numeral the value as SQL would spell it, if it is a number */
     static long narrow(long guesses, Slice value, Slice numeral) {
+        long plain = guesses & fittedAtSight(guesses, value, numeral);
+        return plain | fittedByTest(guesses & ~plain, value, numeral);
+    }
+
+    static long fittedByTest(long guesses, Slice value, Slice numeral) {
         long left = guesses;
-        for (TypeGuess guess : GUESSES) {
-            if (guess.isIn(left) && !guess.fits(guess.isIn(NUMBERS) ? numeral : value)) {
-                left &= ~(1L << guess.ordinal());
+        for (long untested = guesses; untested != 0; untested &= untested - 1) {
+            TypeGuess guess = GUESSES[Long.numberOfTrailingZeros(untested)];
+            if (!guess.fits(guess.isIn(NUMBERS) ? numeral : value)) {
+                left &= ~guess.bit();
             }
         }
         return left;
+    }
+
+    /** The guesses that need no test. Those that a plain value does not fit are gone after a column's first few values. */
+    private static long fittedAtSight(long guesses, Slice value, Slice numeral) {
+        long fitted = VARCHAR.bit() | (allowsNumbers(guesses) ? numbersAtSight(numeral) : 0);
+        if ((guesses & TIMES) == 0) {
+            return fitted;
+        }
+        if (PlainValues.day(value) != PlainValues.OTHER) {
+            return fitted | DATE.bit() | OF_PLAIN_TIMES;
+        }
+        return PlainValues.micros(value, 6) != PlainValues.OTHER ? fitted | OF_PLAIN_TIMES : fitted;
+    }
+
+    private static long numbersAtSight(Slice numeral) {
+        int scale = PlainValues.scale(numeral);
+        if (scale < 0) {
+            return 0;
+        }
+        int wholeDigits = numeral.length() - (scale == 0 ? 0 : scale + 1) - (numeral.getByte(0) == '-' ? 1 : 0);
+        return BIGINT.bitIf(scale == 0)
+                | DOUBLE.bitIf(numeral.length() <= PlainValues.DOUBLE_BYTES_MAX)
+                | DECIMAL_9.bitIf(scale <= 9 && wholeDigits <= DECIMAL_DIGITS - 9)
+                | DECIMAL_18.bitIf(scale <= 18 && wholeDigits <= DECIMAL_DIGITS - 18)
+                | DECIMAL_30.bitIf(scale <= 30 && wholeDigits <= DECIMAL_DIGITS - 30);
     }
 
     static boolean allowsNumbers(long guesses) {
@@ -124,6 +156,14 @@ public enum TypeGuess {
         } catch (RuntimeException _) {
             return false;
         }
+    }
+
+    private long bit() {
+        return 1L << ordinal();
+    }
+
+    private long bitIf(boolean fits) {
+        return fits ? bit() : 0;
     }
 
     private boolean isIn(long guesses) {
