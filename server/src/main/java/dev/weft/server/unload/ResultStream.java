@@ -3,12 +3,16 @@ package dev.weft.server.unload;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayLost;
 import dev.weft.server.cli.NodeFailed;
+import dev.weft.sql.io.unload.FileFormat;
+import dev.weft.sql.io.unload.Fragment;
+import dev.weft.sql.spi.query.ResultEncoding;
 import dev.weft.sql.tables.catalog.WeftError;
 import java.io.IOException;
 import java.net.URI;
@@ -21,55 +25,43 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
-/**
- * The rows of a query, fetched one response at a time by Trino's client protocol. The JDBC driver would read up to 50,000 rows
- * ahead, however wide they are. A value is null, a list, a map, or the text that the server wrote.
- */
+/** The encoded result of a query, by Trino's client protocol. One response is fetched while the one before it is read. */
 final class ResultStream implements AutoCloseable {
     private static final Set<Integer> TRY_AGAIN = Set.of(429, 502, 503, 504);
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    /** @param type its signature, as the protocol describes it */
-    record Column(String name, JsonNode type) {}
-
     private final Gateway gateway;
     private final HttpClient client;
-    private final Deque<Object> rows = new ArrayDeque<>();
-    private final List<Column> columns = new ArrayList<>();
+    private final Deque<Fragment> fragments = new ArrayDeque<>();
     private String next;
+    private CompletableFuture<HttpResponse<byte[]>> response;
 
-    ResultStream(Gateway gateway, String query) throws IOException, InterruptedException {
+    ResultStream(Gateway gateway, String query, FileFormat format) {
         this.gateway = gateway;
         client = gateway.httpClient();
-        fetch(gateway.request("/v1/statement")
+        ask(gateway.request("/v1/statement")
                 .header("X-Trino-Catalog", "weft")
                 .header("X-Trino-Schema", gateway.schema())
                 .header("X-Trino-Source", "weft")
                 .header("X-Trino-Time-Zone", ZoneId.systemDefault().getId())
                 .header("X-Trino-Client-Capabilities", "PARAMETRIC_DATETIME")
-                .POST(BodyPublishers.ofString(query)));
+                .header("X-Trino-Session", ResultEncoding.PROPERTY + "=" + format)
+                .POST(BodyPublishers.ofString(query))
+                .build());
     }
 
-    List<Column> columns() throws IOException, InterruptedException {
-        while (columns.isEmpty() && next != null) {
-            fetch(gateway.request(next));
+    /** The next fragment, or null once the query has finished well. */
+    Fragment nextFragment() throws IOException, InterruptedException {
+        while (fragments.isEmpty() && response != null) {
+            read(receive());
         }
-        return columns;
-    }
-
-    /** The next row, or null once the query has finished well. */
-    List<?> nextRow() throws IOException, InterruptedException {
-        while (rows.isEmpty() && next != null) {
-            fetch(gateway.request(next));
-        }
-        return (List<?>) rows.poll();
+        return fragments.poll();
     }
 
     /** Cancels the query if it has not finished. */
@@ -87,25 +79,27 @@ final class ResultStream implements AutoCloseable {
         }
     }
 
-    private void fetch(HttpRequest.Builder request) throws IOException, InterruptedException {
-        try (JsonParser parser = Json.MAPPER.createParser(send(request.build()))) {
+    private void ask(HttpRequest request) {
+        response = client.sendAsync(request, BodyHandlers.ofByteArray());
+    }
+
+    private void read(byte[] body) throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw GatewayLost.midway("it answered without a result", null);
             }
             next = null;
+            response = null;
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
                 String field = parser.currentName();
                 parser.nextToken();
                 switch (field) {
-                    case "nextUri" -> next = URI.create(parser.getText()).getRawPath();
-                    case "data" -> rows.addAll((List<?>) value(parser));
-                    case "error" -> throw failure(parser.readValueAsTree());
-                    case "columns" -> {
-                        columns.clear();
-                        parser.<JsonNode>readValueAsTree()
-                                .forEach(column -> columns.add(
-                                        new Column(column.path("name").asText(), column.path("typeSignature"))));
+                    case "nextUri" -> {
+                        next = URI.create(parser.getText()).getRawPath();
+                        ask(gateway.request(next).build());
                     }
+                    case "data" -> Collections.addAll(fragments, parser.readValueAs(Fragment[].class));
+                    case "error" -> throw failure(parser.readValueAsTree());
                     default -> parser.skipChildren();
                 }
             }
@@ -119,41 +113,22 @@ final class ResultStream implements AutoCloseable {
                 : new CommandException(message);
     }
 
-    private byte[] send(HttpRequest request) throws InterruptedException {
+    private byte[] receive() throws InterruptedException {
         Deadline patience = Deadline.after(Duration.ofSeconds(gateway.patienceSeconds()));
         try {
-            HttpResponse<byte[]> response = client.send(request, BodyHandlers.ofByteArray());
-            while (TRY_AGAIN.contains(response.statusCode()) && !patience.passed()) {
+            while (TRY_AGAIN.contains(response.get().statusCode()) && !patience.passed()) {
                 Thread.sleep(PAUSE);
-                response = client.send(request, BodyHandlers.ofByteArray());
+                ask(response.get().request());
             }
-            if (response.statusCode() != 200) {
-                throw new CommandException("the gateway answered " + response.statusCode() + ": "
-                        + new String(response.body(), StandardCharsets.UTF_8));
+            HttpResponse<byte[]> answer = response.get();
+            if (answer.statusCode() != 200) {
+                throw new CommandException("the gateway answered " + answer.statusCode() + ": "
+                        + new String(answer.body(), StandardCharsets.UTF_8));
             }
-            return response.body();
-        } catch (IOException e) {
-            throw new GatewayLost("lost the connection to the gateway at " + gateway.uri(), e);
+            return answer.body();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw new GatewayLost("lost the connection to the gateway at " + gateway.uri(), e.getCause());
         }
-    }
-
-    private static Object value(JsonParser parser) throws IOException {
-        if (parser.hasToken(JsonToken.START_ARRAY)) {
-            List<Object> elements = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(value(parser));
-            }
-            return elements;
-        }
-        if (parser.hasToken(JsonToken.START_OBJECT)) {
-            Map<String, Object> entries = new LinkedHashMap<>();
-            while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                String key = parser.currentName();
-                parser.nextToken();
-                entries.put(key, value(parser));
-            }
-            return entries;
-        }
-        return parser.hasToken(JsonToken.VALUE_NULL) ? null : parser.getText();
     }
 }

@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLost;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.LocalPaths;
 import dev.weft.server.cli.OutputFile;
 import dev.weft.server.cli.ProgressBar;
 import dev.weft.server.cli.Quoting;
-import io.trino.spi.type.Type;
+import dev.weft.sql.io.unload.FileFormat;
+import dev.weft.sql.io.unload.Fragment;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -19,8 +21,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -32,12 +37,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "unload", description = "Writes a table or a query's rows to a Parquet, CSV or JSON Lines file.")
 public final class UnloadCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
-
-    enum Format {
-        PARQUET,
-        CSV,
-        JSONL
-    }
 
     @Mixin
     private GatewayOptions server;
@@ -53,7 +52,7 @@ public final class UnloadCommand implements Callable<Integer> {
     private String query;
 
     @Option(names = "--format", description = "parquet, csv or jsonl. Default: by the file's name, and csv for -.")
-    private Format format;
+    private FileFormat format;
 
     /** The file appears whole or not at all. */
     @Override
@@ -63,7 +62,7 @@ public final class UnloadCommand implements Callable<Integer> {
         }
         String name = words.getLast();
         if (format == null) {
-            format = name.equals("-") ? Format.CSV : formatOf(name);
+            format = name.equals("-") ? FileFormat.CSV : formatOf(name);
         }
         if (name.equals("-")) {
             server.once(
@@ -84,38 +83,38 @@ public final class UnloadCommand implements Callable<Integer> {
     }
 
     private long unload(Gateway gateway, OutputStream out) throws IOException, InterruptedException {
-        try (var results = new ResultStream(gateway, sql());
+        var buffered = new BufferedOutputStream(out, BUFFER_BYTES);
+        PieceJoiner file = format == FileFormat.PARQUET
+                ? new ParquetJoiner(buffered)
+                : new TextJoiner(buffered, format == FileFormat.CSV);
+        Set<String> zonesLost = new LinkedHashSet<>();
+        long rows = 0;
+        try (var results = new ResultStream(gateway, sql(), format);
+                var pieces = new Pieces(Runtime.getRuntime().maxMemory() / 3);
                 var bar = new ProgressBar()) {
-            RowSink sink = sink(results.columns(), new BufferedOutputStream(out, BUFFER_BYTES));
-            long rows = 0;
-            for (List<?> row; (row = results.nextRow()) != null; ) {
-                sink.write(row);
-                if (++rows % 1000 == 0) {
+            Fragment fragment = results.nextFragment();
+            if (fragment == null) {
+                throw new CommandException("the query must return columns");
+            }
+            for (; fragment != null; fragment = results.nextFragment()) {
+                Optional<byte[]> piece = pieces.add(fragment);
+                if (piece.isPresent()) {
+                    file.add(piece.get());
+                    rows += fragment.rows();
+                    zonesLost.addAll(fragment.zonesLost());
                     bar.show(String.format(Locale.ROOT, "%,d rows", rows));
                 }
             }
-            sink.finish();
-            bar.close();
-            sink.note().ifPresent(System.err::println);
-            return rows;
+            if (!pieces.areAllWhole()) {
+                throw GatewayLost.midway("a part of the result is missing", null);
+            }
+            file.finish();
         }
-    }
-
-    private RowSink sink(List<ResultStream.Column> columns, OutputStream out) throws IOException {
-        List<String> names = columns.stream().map(ResultStream.Column::name).toList();
-        if (names.isEmpty()
-                || names.stream()
-                                .map(name -> name.toLowerCase(Locale.ROOT))
-                                .distinct()
-                                .count()
-                        < names.size()) {
-            throw new CommandException("the query must return columns, each with a name of its own");
+        if (!zonesLost.isEmpty()) {
+            System.err.println("Parquet cannot keep time zones, so the same instants were written in UTC for: "
+                    + String.join(", ", zonesLost) + ". CSV and JSON Lines keep the zones.");
         }
-        List<Type> types =
-                columns.stream().map(column -> ResultTypes.of(column.type())).toList();
-        return format == Format.PARQUET
-                ? new ParquetSink(out, names, types)
-                : new TextSink(out, names, types, format == Format.CSV);
+        return rows;
     }
 
     private String sql() {
@@ -126,9 +125,9 @@ public final class UnloadCommand implements Callable<Integer> {
                         .collect(joining(".", "SELECT * FROM ", ""));
     }
 
-    private static Format formatOf(String name) {
+    private static FileFormat formatOf(String name) {
         String plain = name.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
-        return Stream.of(Format.values())
+        return Stream.of(FileFormat.values())
                 .filter(format -> plain.endsWith("." + format.name().toLowerCase(Locale.ROOT)))
                 .findFirst()
                 .orElseThrow(() -> new CommandException(

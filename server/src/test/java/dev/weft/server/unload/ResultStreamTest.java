@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayLost;
+import dev.weft.sql.io.unload.FileFormat;
 import java.net.InetSocketAddress;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ResultStreamTest {
     private static final byte[] FIRST_REPLY =
-            "{\"nextUri\": \"http://gateway/v1/statement/next\", \"data\": [[1]]}".getBytes(UTF_8);
+            "{\"nextUri\": \"http://gateway/v1/statement/next\", \"data\": [[\"p\", 1, 2, [], 0, \"MQo=\"]]}"
+                    .getBytes(UTF_8);
 
     @Test
     void anEmptyReplyIsNotTheEndOfTheRows() throws Exception {
@@ -31,9 +32,9 @@ final class ResultStreamTest {
         });
         gateway.start();
         try (var rows =
-                new ResultStream(Gateway.onThisMachine(gateway.getAddress().getPort()), "TABLE t")) {
-            assertThat(rows.nextRow()).isEqualTo(List.of("1"));
-            assertThatThrownBy(rows::nextRow).isInstanceOf(GatewayLost.class);
+                new ResultStream(Gateway.onThisMachine(gateway.getAddress().getPort()), "TABLE t", FileFormat.CSV)) {
+            assertThat(rows.nextFragment().bytes()).asString(UTF_8).isEqualTo("1\n");
+            assertThatThrownBy(rows::nextFragment).isInstanceOf(GatewayLost.class);
         } finally {
             gateway.stop(0);
         }

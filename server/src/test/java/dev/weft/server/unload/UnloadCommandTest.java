@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.io.unload.Fragment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -17,9 +20,8 @@ import picocli.CommandLine;
 
 /** Unloads from a gateway whose first query fails after its first row. */
 final class UnloadCommandTest {
-    private static final String FIRST_ROW = """
-            {"nextUri": "http://gateway/v1/statement/next", "data": [[1]],
-             "columns": [{"name": "n", "typeSignature": {"rawType": "bigint", "arguments": []}}]}""";
+    private static final String FIRST_ROW =
+            "{\"nextUri\": \"http://gateway/v1/statement/next\", " + data("n\n1\n") + "}";
 
     private final AtomicInteger queries = new AtomicInteger();
     private HttpServer gateway;
@@ -56,13 +58,19 @@ final class UnloadCommandTest {
             answer(exchange, FIRST_ROW);
         });
         gateway.createContext(
-                "/v1/statement/next", exchange -> answer(exchange, queries.get() == 1 ? failure : "{\"data\": [[2]]}"));
+                "/v1/statement/next",
+                exchange -> answer(exchange, queries.get() == 1 ? failure : "{" + data("n\n2\n") + "}"));
         gateway.start();
 
         String server = "--server=127.0.0.1:" + gateway.getAddress().getPort();
         CommandLine.populateCommand(
                         new UnloadCommand(), server, "t", dir.resolve("t.csv").toString())
                 .call();
+    }
+
+    private static String data(String piece) {
+        return "\"data\": "
+                + Json.write(List.of(new Fragment(piece, 1, piece.length(), List.of(), 0, piece.getBytes(UTF_8))));
     }
 
     private static void answer(HttpExchange exchange, String text) throws IOException {

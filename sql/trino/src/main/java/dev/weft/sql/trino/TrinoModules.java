@@ -60,6 +60,7 @@ import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.nodes.WarmNodeSelector;
 import dev.weft.sql.trino.nodes.WorkerWait;
 import dev.weft.sql.trino.plan.BarrierStatistics;
+import dev.weft.sql.trino.plan.EncodeResult;
 import dev.weft.sql.trino.plan.OneResult;
 import dev.weft.sql.trino.plan.Optimizers;
 import dev.weft.sql.trino.plan.RepeatableProperty;
@@ -154,6 +155,9 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(RepeatableProperty.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(EncodeResult.Property.class);
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(SmallStatements.Property.class);
@@ -277,6 +281,7 @@ final class TrinoModules {
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(AnalyzerFactory.class).to(AssignmentAnalyzers.class).in(Singleton.class);
         binder.bind(OneResult.class).in(Singleton.class);
+        binder.bind(EncodeResult.class).in(Singleton.class);
         binder.bind(ViewBarriers.class).in(Singleton.class);
         binder.bind(ComposableStatsCalculator.class).in(Singleton.class);
         binder.bind(StatsCalculator.class).to(BarrierStatistics.class).in(Singleton.class);

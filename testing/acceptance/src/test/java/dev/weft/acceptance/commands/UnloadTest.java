@@ -38,6 +38,8 @@ final class UnloadTest {
                        TIMESTAMP '2026-03-01 10:00:00.123456789' t, TIMESTAMP '2026-03-01 10:00:00.123456 +02:00' z,
                        UUID '12151fd2-7586-11e9-8f9e-2a86e4085a59' u, ARRAY[ARRAY[REAL '0.5', NULL]] a, MAP(ARRAY[CAST('k' AS varchar)], ARRAY[1]) m""");
         sql.execute("INSERT INTO typed (b) VALUES NULL");
+        sql.execute(
+                "CREATE TABLE hashes AS SELECT n, to_base64(sha512(to_big_endian_64(n))) h FROM TABLE(sequence(1, 200000)) t(n)");
     }
 
     @AfterAll
@@ -79,6 +81,51 @@ final class UnloadTest {
                     .isEqualTo(
                             sql.value(
                                     "SELECT format('%s %s %s %s %s', count(*), sum(orderkey), max(orderdate), sum(length(comment)), max(clerk)) FROM tpch.tiny.orders"));
+        }
+    }
+
+    /** The rows are too many for the gateway to encode, and a column and a branch of the union each stand twice. */
+    @ParameterizedTest
+    @ValueSource(strings = {"many.parquet", "many.csv", "many.jsonl"})
+    void thePiecesOfAllNodesMakeOneFile(String name) throws SQLException {
+        String half = "SELECT n, n AS again, h, n % 3 AS few FROM unloading.hashes";
+        unload("--query=%s UNION ALL %s".formatted(half, half), name).orThrow();
+        String summary = "SELECT CAST(sum((n + again + few) * strpos(h, 'A')) AS varchar) FROM ";
+        assertThat(askDuckDb(summary + "'%s'".formatted(dir.resolve(name))))
+                .isEqualTo(sql.value(summary + "(%s UNION ALL %s)".formatted(half, half)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sorted.parquet", "sorted.csv"})
+    void theOrderHoldsAcrossPieces(String name) throws SQLException {
+        unload("--query=SELECT n, h FROM unloading.hashes ORDER BY -n", name).orThrow();
+        assertThat(askDuckDb(
+                        "SELECT count(*) FROM (SELECT n, row_number() OVER () AS place FROM '%s') WHERE n + place = 200001"
+                                .formatted(dir.resolve(name))))
+                .isEqualTo("200000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none.parquet", "none.csv"})
+    void aFileWithoutRowsHasItsColumns(String name) throws SQLException {
+        unload("--query=SELECT * FROM unloading.hashes WHERE reverse(h) = 'x'", name)
+                .orThrow();
+        assertThat(askDuckDb("SELECT count(n) + count(h) FROM '%s'".formatted(dir.resolve(name))))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void aVariantIsWrittenAsJson() {
+        unload("--query=SELECT ARRAY[CAST(1 AS variant), CAST('a' AS variant)] v", "variants.jsonl")
+                .orThrow();
+        assertThat(dir.resolve("variants.jsonl")).hasContent("{\"v\":[1,\"a\"]}");
+    }
+
+    private static String askDuckDb(String query) throws SQLException {
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+            ResultSet row = duck.createStatement().executeQuery(query);
+            row.next();
+            return row.getString(1);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load;
 
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.sql.io.unload.EncodeRows;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.web.WebService;
@@ -8,7 +9,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
 import java.util.List;
 
-/** The cluster's half of {@code weft load}. */
+/** The cluster's half of {@code weft load} and {@code weft unload}. */
 public final class LoadExtension implements Extension, AutoCloseable {
     private final Store store;
     private final Uploads uploads;
@@ -22,7 +23,7 @@ public final class LoadExtension implements Extension, AutoCloseable {
 
     @Override
     public List<TableFunction<?>> tableFunctions() {
-        return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads));
+        return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads), new EncodeRows());
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.guard;
 import static io.trino.spi.StandardErrorCode.INVALID_SESSION_PROPERTY;
 
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.query.ResultEncoding;
 import dev.weft.sql.trino.command.UpdatesProperty;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.SessionPropertyManager;
@@ -20,6 +21,7 @@ public final class SessionProperties {
 
     /** Any value of these is safe. The limits among them can only be lowered. */
     private static final Set<String> FREE = Set.of(
+            ResultEncoding.PROPERTY,
             InternalQuery.REPEATABLE,
             UpdatesProperty.NAME,
             RESULT_SHARING,

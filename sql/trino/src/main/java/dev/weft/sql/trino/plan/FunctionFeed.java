@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.plan;
 
+import dev.weft.sql.spi.function.HoldsMemory;
 import static io.airlift.concurrent.MoreFutures.toListenableFuture;
 import static io.trino.operator.Operator.NOT_BLOCKED;
 import static io.trino.spi.type.BigintType.BIGINT;
@@ -43,7 +44,8 @@ public final class FunctionFeed implements AutoCloseable {
     }
 
     long retainedBytes() {
-        return input == null ? 0 : input.getRetainedSizeInBytes();
+        long held = processor instanceof HoldsMemory holder ? holder.retainedBytes() : 0;
+        return held + (input == null ? 0 : input.getRetainedSizeInBytes());
     }
 
     public ListenableFuture<Void> isBlocked() {

@@ -49,6 +49,7 @@ public final class Optimizers implements PlanOptimizersFactory {
             StatsCalculator statistics,
             TaskCountEstimator nodes,
             Provider<Bypass> bypass,
+            EncodeResult encodeResult,
             PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
@@ -85,7 +86,8 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),
-                weighPlans);
+                weighPlans,
+                encodeResult);
     }
 
     /** The steps that can refuse a statement, or that resolve what its analysis has not. */

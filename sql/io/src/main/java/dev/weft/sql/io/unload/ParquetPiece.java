@@ -1,0 +1,72 @@
+package dev.weft.sql.io.unload;
+
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import io.trino.parquet.writer.ParquetWriter;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.type.Type;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A Parquet file of about one row group. */
+final class ParquetPiece implements PieceWriter {
+    /** Readers like large row groups, but each thread holds one, and for a moment three copies of it. */
+    private static final long BYTES = Math.clamp(
+            Runtime.getRuntime().maxMemory()
+                    / 32
+                    / Math.min(16, Runtime.getRuntime().availableProcessors()),
+            4 << 20,
+            24 << 20);
+
+    private final DynamicSliceOutput file = new DynamicSliceOutput(0);
+    private final List<String> names;
+    private final List<ParquetValues> columns;
+    private final ParquetWriter writer;
+
+    ParquetPiece(List<String> names, List<Type> types) {
+        this.names = names;
+        columns = types.stream().map(ParquetValues::new).toList();
+        writer = ParquetOutput.open(
+                file, names, columns.stream().map(ParquetValues::type).toList());
+    }
+
+    /** A page may repeat one large value in all its rows, so it is taken about a megabyte at a time. */
+    @Override
+    public int write(Page page, int from) throws IOException {
+        long rowBytes = 1 + page.getSizeInBytes() / page.getPositionCount();
+        int rows = Math.clamp(Fragment.BYTES_MAX / rowBytes, 1, page.getPositionCount() - from);
+        var blocks = new Block[columns.size()];
+        Arrays.setAll(
+                blocks,
+                column -> columns.get(column).convert(page.getBlock(column).getRegion(from, rows)));
+        writer.write(new Page(rows, blocks));
+        return from + rows;
+    }
+
+    @Override
+    public boolean isFull() {
+        return writer.getEstimatedWrittenBytes() >= BYTES;
+    }
+
+    @Override
+    public long retainedBytes() {
+        return file.getRetainedSize() + writer.getRetainedBytes();
+    }
+
+    @Override
+    public Slice finish() throws IOException {
+        writer.close();
+        return file.slice();
+    }
+
+    @Override
+    public List<String> zonesLost() {
+        return IntStream.range(0, names.size())
+                .filter(column -> columns.get(column).lostZones())
+                .mapToObj(names::get)
+                .toList();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.weft.sql.io.unload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.sql.io.load.text.Conventions;
+import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.CsvRecords;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.type.Type;
+import java.util.List;
+
+/** A file of CSV with its header, or of JSON Lines. It mostly fits one fragment. */
+final class TextPiece implements PieceWriter {
+    private static final int BYTES = Fragment.BYTES_MAX * 15 / 16;
+
+    private final DynamicSliceOutput file = new DynamicSliceOutput(Fragment.BYTES_MAX);
+    private final StringBuilder line = new StringBuilder();
+    private final List<String> names;
+    private final List<Type> types;
+    private final boolean csv;
+
+    TextPiece(List<String> names, List<Type> types, boolean csv) {
+        this.names = names;
+        this.types = types;
+        this.csv = csv;
+        if (csv) {
+            file.writeBytes(names.stream()
+                    .map(name -> name.matches("\\w+") ? name : CsvFields.quoted(name))
+                    .collect(joining(",", "", "\n"))
+                    .getBytes(UTF_8));
+        }
+    }
+
+    @Override
+    public int write(Page page, int from) {
+        int row = from;
+        do {
+            byte[] record = csv ? csvRecord(page, row) : jsonRecord(page, row);
+            TextValues.checkRecordFits(record.length);
+            file.writeBytes(record);
+            file.writeByte('\n');
+        } while (++row < page.getPositionCount() && !isFull());
+        return row;
+    }
+
+    @Override
+    public boolean isFull() {
+        return file.size() >= BYTES;
+    }
+
+    @Override
+    public long retainedBytes() {
+        return file.getRetainedSize() + 2L * line.capacity();
+    }
+
+    @Override
+    public Slice finish() {
+        return file.slice();
+    }
+
+    private byte[] jsonRecord(Page page, int row) {
+        line.setLength(0);
+        TextValues.appendObject(names, types, page::getBlock, row, line);
+        return line.toString().getBytes(UTF_8);
+    }
+
+    private byte[] csvRecord(Page page, int row) {
+        String text = csvLine(page, row, false);
+        byte[] bytes = text.getBytes(UTF_8);
+        if (text.indexOf('\n') < 0 && text.indexOf('\r') < 0) {
+            return bytes;
+        }
+        var record = new CsvRecords("", 1, bytes, bytes.length, true, new CsvDialect(','));
+        return record.next() && record.joinsRows() ? csvLine(page, row, true).getBytes(UTF_8) : bytes;
+    }
+
+    private String csvLine(Page page, int row, boolean quotesAll) {
+        line.setLength(0);
+        boolean repeatsHeader = names.size() > 1;
+        for (int column = 0; column < types.size(); column++) {
+            TextValues.checkRecordFits(line.length());
+            if (column > 0) {
+                line.append(',');
+            }
+            Block values = page.getBlock(column);
+            if (values.isNull(row)) {
+                repeatsHeader = false;
+            } else {
+                String text = TextValues.text(types.get(column), values, row);
+                repeatsHeader = repeatsHeader && text.strip().equalsIgnoreCase(names.get(column));
+                line.append(quotesAll || needsQuotes(types.get(column), text) ? CsvFields.quoted(text) : text);
+            }
+        }
+        if (repeatsHeader) {
+            throw FileTypes.refusal("a row holds the names of its columns, and would be read back as a second header;"
+                    + " unload to JSON Lines or Parquet, or rename a column in a --query");
+        }
+        return line.toString();
+    }
+
+    /** Without quotes, a load would ask whether a text such as NA means NULL. */
+    private static boolean needsQuotes(Type type, String text) {
+        return !TextValues.isLiteral(type, text)
+                && (CsvFields.needsQuotes(text) || Conventions.mayMeanNull(Slices.utf8Slice(text)));
+    }
+}
