@@ -2,6 +2,7 @@ package dev.weft.server.shell;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,8 @@ import org.jline.utils.WCWidth;
 
 /** Prints rows under a header, with numbers aligned to the right. A value may span several lines. */
 public final class AlignedTable {
+    private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
+
     private final List<String> names;
     private final List<List<Object>> rows;
     private final int[] widths;
@@ -36,9 +39,8 @@ public final class AlignedTable {
     }
 
     private void print(List<?> row, PrintWriter out) {
-        List<List<String>> cells = row.stream()
-                .map(value -> ClientValues.text(value).lines().toList())
-                .toList();
+        List<List<String>> cells =
+                row.stream().map(value -> lines(ClientValues.text(value))).toList();
         int height = Math.max(1, cells.stream().mapToInt(List::size).max().orElse(0));
         for (int line = 0; line < height; line++) {
             var joined = new StringJoiner(" | ", " ", "");
@@ -52,7 +54,14 @@ public final class AlignedTable {
         }
     }
 
+    private static List<String> lines(String text) {
+        return PRINTABLE_ASCII.matchesAllOf(text) ? List.of(text) : text.lines().toList();
+    }
+
     private static int width(String text) {
+        if (PRINTABLE_ASCII.matchesAllOf(text)) {
+            return text.length();
+        }
         return text.lines()
                 .mapToInt(line -> line.codePoints()
                         .map(c -> Math.max(0, WCWidth.wcwidth(c)))

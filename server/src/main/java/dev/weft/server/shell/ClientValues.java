@@ -25,19 +25,27 @@ import java.util.regex.Pattern;
 final class ClientValues {
     private static final Pattern HOLDS_TIMES = Pattern.compile("\\b(date|time|timestamp)\\b");
 
-    private ClientValues() {}
+    private record Column(boolean holdsTimes, boolean holdsMatrices) {}
 
-    static List<Object> row(ResultSet results) throws SQLException {
-        var columns = results.getMetaData();
-        List<Object> row = new ArrayList<>();
-        for (int column = 1; column <= columns.getColumnCount(); column++) {
-            String type = columns.getColumnTypeName(column);
+    private final ResultSet results;
+    private final List<Column> columns = new ArrayList<>();
+
+    ClientValues(ResultSet results) throws SQLException {
+        this.results = results;
+        for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
+            String type = results.getMetaData().getColumnTypeName(column);
+            columns.add(new Column(HOLDS_TIMES.matcher(type).find(), holdsMatrices(type)));
+        }
+    }
+
+    List<Object> currentRow() throws SQLException {
+        List<Object> row = new ArrayList<>(columns.size());
+        for (Column column : columns) {
+            int number = row.size() + 1;
             // Asked for an Object, the driver gives what the server wrote. java.sql's classes would shift zones and
             // days.
-            Object value = HOLDS_TIMES.matcher(type).find()
-                    ? results.getObject(column, Object.class)
-                    : results.getObject(column);
-            row.add(plain(value, holdsMatrices(type)));
+            Object value = column.holdsTimes() ? results.getObject(number, Object.class) : results.getObject(number);
+            row.add(plain(value, column.holdsMatrices()));
         }
         return row;
     }
@@ -45,6 +53,7 @@ final class ClientValues {
     static String text(Object value) {
         return switch (value) {
             case null -> "NULL";
+            case String text -> text;
             case BigDecimal decimal -> decimal.toPlainString();
             case List<?> list -> list.stream().map(ClientValues::text).collect(joining(", ", "[", "]"));
             case Map<?, ?> map ->
@@ -62,7 +71,7 @@ final class ClientValues {
     private static Object plain(Object value, boolean bytesAreMatrices) throws SQLException {
         return switch (value) {
             case null -> null;
-            case Boolean _, Number _ -> value;
+            case String _, Number _, Boolean _ -> value;
             case byte[] bytes when bytesAreMatrices -> MatrixValues.summary(Slices.wrappedBuffer(bytes));
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
             case Array array -> plain(array.getArray(), bytesAreMatrices);

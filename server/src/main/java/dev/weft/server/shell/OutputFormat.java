@@ -1,18 +1,18 @@
 package dev.weft.server.shell;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
+import dev.weft.sql.io.unload.CsvFields;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 
 /** How rows are printed. Every format streams, so a result may be of any size. */
 public enum OutputFormat {
@@ -41,13 +41,14 @@ public enum OutputFormat {
         for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
             names.add(results.getMetaData().getColumnLabel(column));
         }
+        var values = new ClientValues(results);
         long count = 0;
         boolean more = results.next();
         beforeOutput.run();
         do {
             List<List<Object>> rows = new ArrayList<>();
             for (; more && rows.size() < ALIGNED_ROWS_MAX; more = results.next()) {
-                rows.add(ClientValues.row(results));
+                rows.add(values.currentRow());
             }
             print(names, rows, count, out);
             count += rows.size();
@@ -91,8 +92,10 @@ public enum OutputFormat {
         return this == ALIGNED || this == VERTICAL;
     }
 
-    public static String csvLine(List<?> values) {
-        return values.stream().map(OutputFormat::csvField).collect(joining(","));
+    private static String csvLine(List<?> values) {
+        var line = new StringJoiner(",");
+        values.forEach(value -> line.add(csvField(value)));
+        return line.toString();
     }
 
     private static String csvField(Object value) {
@@ -100,8 +103,7 @@ public enum OutputFormat {
             return "";
         }
         String text = value instanceof List<?> ? MAPPER.valueToTree(value).toString() : ClientValues.text(value);
-        boolean needsQuotes = text.isEmpty() || text.chars().anyMatch(c -> ",\"\r\n\0".indexOf(c) >= 0);
-        return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
+        return CsvFields.needsQuotes(text) ? CsvFields.quoted(text) : text;
     }
 
     private static void printJson(List<String> names, List<Object> row, PrintWriter out) throws IOException {
