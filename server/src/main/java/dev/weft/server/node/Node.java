@@ -134,6 +134,7 @@ final class Node implements AutoCloseable {
         monitor.serving(
                 new NodeMetrics(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));
         services.push(monitor::stopping);
+        training.warmUp();
     }
 
     /** Starts a node, and returns when it serves. If it cannot start, the process is expected to end. */

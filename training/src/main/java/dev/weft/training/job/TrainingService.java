@@ -301,6 +301,14 @@ public final class TrainingService implements AutoCloseable {
         return clusterPlanner;
     }
 
+    /**
+     * Begins to compile the kernels and to measure the cores. Call it once, when the rest of the node is up: until then the kernels
+     * would spin, uncompiled, behind all else that waits for the compiler. See journal/class-caches.md.
+     */
+    public void warmUp() {
+        agents.ifPresent(Agents::warmUp);
+    }
+
     @Override
     public void close() {
         drivers.ifPresent(Drivers::close);

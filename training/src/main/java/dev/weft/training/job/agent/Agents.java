@@ -125,6 +125,10 @@ public final class Agents implements AutoCloseable {
                 .orElse(lastTimeline);
     }
 
+    public void warmUp() {
+        coreSpeedProbe.start();
+    }
+
     private Capacity capacity() {
         return new Capacity(
                 coreSpeedProbe.flops(),

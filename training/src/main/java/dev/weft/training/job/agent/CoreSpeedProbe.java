@@ -27,7 +27,11 @@ final class CoreSpeedProbe implements AutoCloseable {
 
     CoreSpeedProbe(int threads, BooleanSupplier idle) {
         this.threads = threads;
-        thread = Thread.ofPlatform().daemon().name("core-speed-probe").start(() -> measure(idle));
+        thread = Thread.ofPlatform().daemon().name("core-speed-probe").unstarted(() -> measure(idle));
+    }
+
+    void start() {
+        thread.start();
     }
 
     /**

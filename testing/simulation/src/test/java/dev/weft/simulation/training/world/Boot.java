@@ -81,6 +81,7 @@ public final class Boot extends SimulatedProcess {
                 () -> new ToyEngine(world, this),
                 1,
                 new NodeMemory(TRAINING_BYTES));
+        training.warmUp();
         if (world.withSickNodes) {
             watchHealth();
         }
