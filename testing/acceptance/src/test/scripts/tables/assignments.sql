@@ -90,7 +90,7 @@ ALTER TABLE u ADD COLUMN w varchar(2) DEFAULT 'ab';
 ALTER TABLE u ALTER COLUMN v SET DEFAULT 'ab';
 > ERROR: line 1:1: Catalog 'weft' does not support default value for column name 'v'
 ALTER TABLE u ALTER COLUMN v SET DATA TYPE varchar(1);
-> ERROR: This connector does not support setting column types
+> ERROR: Column 'v' cannot be widened from varchar(2) to varchar(1); rewrite the table with CREATE OR REPLACE TABLE and a CAST
 ALTER TABLE u ALTER COLUMN r.s SET DATA TYPE varchar(1);
 > ERROR: This connector does not support setting field types
 

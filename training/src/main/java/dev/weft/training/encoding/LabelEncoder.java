@@ -1,6 +1,8 @@
 package dev.weft.training.encoding;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,10 +33,27 @@ public final class LabelEncoder {
         regression = target instanceof PredictionTarget.Quantity;
         numeric = columns.get(column).kind() == SourceColumn.Kind.NUMBER;
         scaling = target instanceof PredictionTarget.Quantity quantity ? quantity.scaling() : Optional.empty();
-        classes = target instanceof PredictionTarget.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
+        classes = target instanceof PredictionTarget.Classes all ? positionsOf(all, columns.get(column)) : Map.of();
         byNumber = new double
                 [!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
         Arrays.setAll(byNumber, number -> positionOf(Integer.toString(number)));
+    }
+
+    /** A column that has been widened from real to double spells the class 0.1 as 0.10000000149011612. */
+    private static Map<String, Integer> positionsOf(PredictionTarget.Classes classes, SourceColumn label) {
+        Map<String, Integer> fitted = FeatureEncoder.positionsOf(classes.values());
+        if (!classes.type().equals("real") || !label.type().equals("double")) {
+            return fitted;
+        }
+        Map<String, Integer> both = new HashMap<>(fitted);
+        fitted.forEach((text, position) -> {
+            double widened = Float.parseFloat(text);
+            if (Double.isFinite(widened)) {
+                both.putIfAbsent(
+                        BigDecimal.valueOf(widened).stripTrailingZeros().toPlainString(), position);
+            }
+        });
+        return both;
     }
 
     /** Throws unless the label has a column that can hold it. */

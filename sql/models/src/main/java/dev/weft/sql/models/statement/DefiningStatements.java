@@ -35,6 +35,7 @@ import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelComment;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelOptions;
@@ -357,6 +358,13 @@ final class DefiningStatements {
 
     private static Model definedFor(Snapshot snapshot, Model model, VersionSelector version) {
         return Versions.definedFor(snapshot, model, Versions.get(snapshot, model, version));
+    }
+
+    List<List<Object>> comment(ModelStatement.Comment comment, Context context) {
+        ModelRef model = ModelGuard.checked(comment.model(), context);
+        catalog.update(snapshot ->
+                ModelComment.set(snapshot, model.get(snapshot), comment.text()).build());
+        return List.of();
     }
 
     List<List<Object>> showModels(Context context) {

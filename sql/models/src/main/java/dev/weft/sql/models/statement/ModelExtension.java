@@ -136,6 +136,8 @@ public final class ModelExtension implements Extension {
             case ModelStatement.SetSchedule set -> new ModelCommand(List.of(), context -> schedules.set(set, context));
             case ModelStatement.DropSchedule drop ->
                 new ModelCommand(List.of(), context -> schedules.drop(drop, context));
+            case ModelStatement.Comment comment ->
+                new ModelCommand(List.of(), context -> defining.comment(comment, context));
             case ModelStatement.ShowSchedules _ -> new ModelCommand(ScheduleStatements.SCHEDULES, schedules::show);
             case ModelStatement.ShowModels _ -> new ModelCommand(ModelRow.SUMMARY, defining::showModels);
             case ModelStatement.ShowCreateModel show ->

@@ -65,6 +65,7 @@ record ModelGuard(Access access) {
             case ModelStatement.SetSchedule set ->
                 check(permissions, set.train().model(), "schedule", permissions::manages);
             case ModelStatement.DropSchedule drop -> check(permissions, drop.model(), "schedule", permissions::manages);
+            case ModelStatement.Comment comment -> check(permissions, comment.model(), "alter", permissions::manages);
             case ModelStatement.ShowSchedules _ -> {}
             case ModelStatement.ShowModels _ -> {}
         }

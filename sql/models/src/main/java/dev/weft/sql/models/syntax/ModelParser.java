@@ -63,6 +63,9 @@ public final class ModelParser {
         if (tokens.accept("TRAIN")) {
             return Optional.of(train(true));
         }
+        if (tokens.accept("COMMENT", "ON", "MODEL")) {
+            return Optional.of(comment(model()));
+        }
         if (tokens.accept("STOP")) {
             tokens.expect("TRAINING");
             return Optional.of(new ModelStatement.StopTraining(model()));
@@ -162,6 +165,16 @@ public final class ModelParser {
         return tokens.peek().kind() == Kind.STRING
                 ? new VersionSelector.Tagged(tokens.next().text())
                 : new VersionSelector.Numbered(count("a version, or a tag in quotes"));
+    }
+
+    private ModelStatement comment(String model) {
+        tokens.expect("IS");
+        return new ModelStatement.Comment(
+                model,
+                tokens.accept("NULL")
+                        ? Optional.empty()
+                        : Optional.of(tokens.expect(Kind.STRING, "a text in quotes, or NULL")
+                                .text()));
     }
 
     private Optional<ModelStatement> explain() {

@@ -56,6 +56,8 @@ public sealed interface ModelStatement {
 
     record SetSchedule(CronTimetable timetable, Train train) implements ModelStatement {}
 
+    record Comment(String model, Optional<String> text) implements ModelStatement {}
+
     record DropSchedule(String model) implements ModelStatement {}
 
     record ShowSchedules() implements ModelStatement {}

@@ -11,6 +11,7 @@ import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelComment;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
@@ -49,7 +50,8 @@ public final class ModelRow {
                             new ColumnMetadata("task", VARCHAR),
                             new ColumnMetadata("learning_rate", DOUBLE),
                             new ColumnMetadata("batch_size", BIGINT),
-                            new ColumnMetadata("options", new MapType(VARCHAR, VARCHAR, new TypeOperators()))))
+                            new ColumnMetadata("options", new MapType(VARCHAR, VARCHAR, new TypeOperators())),
+                            new ColumnMetadata("comment", VARCHAR)))
             .toList();
 
     private ModelRow() {}
@@ -74,6 +76,7 @@ public final class ModelRow {
         values.put("inputs", model.inputs().featureWidth());
         values.put("outputs", model.inputs().labelWidth());
         values.put("created_at", model.createdAt());
+        values.put("comment", ModelComment.of(snapshot, model).orElse(null));
         values.put("owner", model.definition().source().user());
         values.put("task", model.options().values().get("task"));
         values.put("learning_rate", model.options().learningRate());

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.airlift.json.JsonCodec;
 import io.trino.spi.connector.ConnectorViewDefinition;
+import io.trino.spi.connector.ConnectorViewDefinition.ViewColumn;
+import java.util.List;
+import java.util.Optional;
 
 /** What a name in a schema stands for. The names of the kinds carry the version of their format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
@@ -32,6 +35,33 @@ public sealed interface Relation {
 
         public ConnectorViewDefinition decoded() {
             return CODEC.fromJson(definition);
+        }
+
+        public View withComment(Optional<String> comment) {
+            return with(decoded().getColumns(), comment);
+        }
+
+        public View withColumnComment(String name, Optional<String> comment) {
+            return with(
+                    decoded().getColumns().stream()
+                            .map(column -> column.getName().equalsIgnoreCase(name)
+                                    ? new ViewColumn(column.getName(), column.getType(), comment)
+                                    : column)
+                            .toList(),
+                    decoded().getComment());
+        }
+
+        private View with(List<ViewColumn> columns, Optional<String> comment) {
+            ConnectorViewDefinition old = decoded();
+            return of(new ConnectorViewDefinition(
+                    old.getOriginalSql(),
+                    old.getCatalog(),
+                    old.getSchema(),
+                    columns,
+                    comment,
+                    old.getOwner(),
+                    old.isRunAsInvoker(),
+                    old.getPath()));
         }
     }
 }

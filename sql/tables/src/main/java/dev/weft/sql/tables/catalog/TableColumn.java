@@ -13,6 +13,14 @@ public record TableColumn(String name, String field, String type, boolean nullab
         return new TableColumn(newName, field, type, nullable, comment);
     }
 
+    public TableColumn withType(String newType) {
+        return new TableColumn(name, field, newType, nullable, comment);
+    }
+
+    public TableColumn allowingNull() {
+        return new TableColumn(name, field, type, true, comment);
+    }
+
     public TableColumn withComment(Optional<String> newComment) {
         return new TableColumn(name, field, type, nullable, newComment);
     }

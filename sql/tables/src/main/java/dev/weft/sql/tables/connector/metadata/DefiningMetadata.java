@@ -31,6 +31,7 @@ import io.trino.spi.connector.ViewNotFoundException;
 import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.PrincipalType;
 import io.trino.spi.security.TrinoPrincipal;
+import io.trino.spi.type.Type;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,32 @@ abstract class DefiningMetadata extends ReadMetadata {
     }
 
     @Override
+    public void setViewComment(ConnectorSession session, SchemaTableName name, Optional<String> comment) {
+        editView(name, view -> view.withComment(comment));
+    }
+
+    @Override
+    public void setViewColumnComment(
+            ConnectorSession session, SchemaTableName name, String column, Optional<String> comment) {
+        editView(name, view -> view.withColumnComment(column, comment));
+    }
+
+    @Override
+    public void setColumnType(ConnectorSession session, ConnectorTableHandle table, ColumnHandle handle, Type type) {
+        WeftColumn column = (WeftColumn) handle;
+        redefine(table, definition -> {
+            TypeWidening.check(definition, column, type);
+            return definition.withColumn(
+                    column.field(), old -> old.withType(type.getTypeId().getId()));
+        });
+    }
+
+    @Override
+    public void dropNotNullConstraint(ConnectorSession session, ConnectorTableHandle table, ColumnHandle column) {
+        redefine(table, definition -> definition.withColumn(((WeftColumn) column).field(), TableColumn::allowingNull));
+    }
+
+    @Override
     public void renameColumn(ConnectorSession session, ConnectorTableHandle table, ColumnHandle column, String name) {
         TableDefinitions.checkName(name);
         redefine(table, definition -> definition.withColumn(((WeftColumn) column).field(), old -> old.named(name)));
@@ -225,6 +252,14 @@ abstract class DefiningMetadata extends ReadMetadata {
         committer.apply(change -> {
             rule.accept(change);
             Rights.requireSameObject(change, object, scope.snapshot());
+        });
+    }
+
+    private void editView(SchemaTableName name, UnaryOperator<Relation.View> edit) {
+        changeAsJudged(Tables.key(name), change -> {
+            Relation.View view =
+                    Tables.view(change.snapshot(), name).orElseThrow(() -> new ViewNotFoundException(name));
+            TableRules.createView(change, name, edit.apply(view), /* replace= */ true);
         });
     }
 
