@@ -55,6 +55,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The table format](table-format.md) | How a table of a million files commits in one small record |
 | [Merging small files](merging.md) | How appends become few files in five writes, and why a merge loses every race with a user |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
+| [Widening a column](widening-columns.md) | Only the changes of type that no stored byte notices |
 | [Answers from manifests](answers-from-manifests.md) | Counts and deletions that open no file, and limits that follow the cluster |
 | [Analysts beside training](analysts.md) | A quota of processor time, and queues |
 | [Shared answers](shared-answers.md) | How equal statements are computed once, and why no answer is stale |
@@ -68,6 +69,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
 | [Iceberg's pointers](iceberg-pointers.md) | Why the catalog decides a commit to a folder, which only shows it |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
+| [Unloading](unloading.md) | The nodes encode the pieces of a file, and the client joins them |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
 | [Security](security.md) | Rights, passwords, certificates, and fuzzing |
@@ -88,6 +90,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
+| [Starting from cached classes](class-caches.md) | A cache that the agents can live with, and what else a start spent its time on |
 | [Backups and formats](backups-and-formats.md) | A backup without a pause; what a release refuses to read |
 | [The console and model files](console-and-model-files.md) | A console that is only a client; export and import |
 | [Silent gateways](silent-gateways.md) | How a command tells a slow gateway from one that is gone |

@@ -22,8 +22,7 @@ of G1's own tables. The last row is what we ship; its three changes were not sep
 
 A small node's heap [keeps the size that it has reached](bugs/resident-memory-creeps-through-a-night.md), and malloc is no longer asked for huge pages.
 
-**No class-data archive, so far.** An earlier experiment cut a one-core worker's start from 11.9 s to 8.2 s with one. But it is 99 MB,
-fits only one JDK build and one set of jar timestamps, and needs a training run in the build. Start-up is within its target without it.
+**Classes are cached** on each machine: see [that decision](class-caches.md).
 
 **Builds never touch running nodes.** A JVM opens jars lazily, so replacing one can break a node hours later. Each build is a new
 folder under `build/releases/`, made of hard links, and `./weft` runs the newest. A folder is deleted when it is half an

@@ -18,7 +18,6 @@
           <archive>
             <manifestEntries>
               <Premain-Class>dev.weft.sql.preempt.CheckpointAgent</Premain-Class>
-              <Boot-Class-Path>${project.build.finalName}.jar</Boot-Class-Path>
             </manifestEntries>
           </archive>
         </configuration>

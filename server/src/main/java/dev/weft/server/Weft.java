@@ -23,6 +23,7 @@ import dev.weft.server.shell.SqlCommand;
 import dev.weft.server.unload.UnloadCommand;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -33,8 +34,9 @@ import picocli.CommandLine.ScopeType;
         description = "A distributed SQL database that trains neural networks inside itself.",
         version = "Weft 0.1.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Weft {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             LocalCommand.class,
             NodeCommand.class,
@@ -51,15 +53,16 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             RecoverCommand.class,
             SecretCommand.class,
-            CredentialsCommand.class
-        })
-public final class Weft {
+            CredentialsCommand.class);
+
     private Weft() {}
 
     public static void main(String[] arguments) {
         // A node's logging takes over System.err, and its last words must still reach the terminal.
         PrintStream err = System.err;
-        var commandLine = new CommandLine(new Weft())
+        var commandLine = new CommandLine(new Weft());
+        commandsFor(arguments).forEach(commandLine::addSubcommand);
+        commandLine
                 .registerConverter(ByteSize.class, ByteSize::parse)
                 .registerConverter(Path.class, LocalPaths::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -87,5 +90,14 @@ public final class Weft {
                 .usageMessage()
                 .footer("  bench        Runs a benchmark.", "  faults       Checks the promises while nodes fail.");
         System.exit(commandLine.execute(arguments));
+    }
+
+    /** Reading every command's options would be a good part of a short command's time, so only the one that is named is read. */
+    private static List<Class<?>> commandsFor(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
     }
 }
