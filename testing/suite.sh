@@ -27,7 +27,7 @@ slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureT
     EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
     GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest)
 
-# Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
+# Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm or Python client.
 install_tools_for() {
     local missing=() needs_npm=
     if grep -q 'fashion-mnist' "$@"; then
@@ -44,9 +44,25 @@ install_tools_for() {
     if grep -q 'S3Server' "$@" && [ ! -d "$root/testing/acceptance/src/test/s3proxy/target/dependency" ]; then
         maven -q -f testing/acceptance/src/test/s3proxy org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
     fi
+    if grep -q 'build/python' "$@"; then install_python; fi
     if [ -n "$needs_npm" ]; then
         (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
     fi
+}
+
+# Makes build/python from conda-forge. On a machine that has no installer for it, the tests of Python are skipped.
+install_python() {
+    local installer packages=(trino-python-client sqlalchemy pandas sqlglot)
+    [ "$(cat "$build/python/packages" 2>/dev/null)" != "${packages[*]}" ] || return 0
+    installer=$(command -v micromamba mamba conda | head -n 1) || true
+    if [ -z "$installer" ]; then
+        echo "weft: the tests of the Python client are skipped; they need micromamba, mamba or conda" >&2
+        return 0
+    fi
+    echo "weft: installing from conda-forge what the tests need: ${packages[*]}" >&2
+    rm -rf "$build/python"
+    "$installer" create --quiet --yes --prefix "$build/python" --override-channels --channel conda-forge "${packages[@]}"
+    echo "${packages[*]}" >"$build/python/packages"
 }
 
 # Prints the source files of the classes that a list in Maven's syntax names, such as MatrixTest,Gateway*,LoadTest#csv.

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the {@code sql} blocks of each document, from top to bottom, in a schema of the document's own. It also runs
- * the statements that an example in Python passes to SQLAlchemy's {@code text}.
+ * the statements that an example in Python passes to SQLAlchemy's {@code text}. {@link PythonTest} runs the Python itself.
  *
  * <ul>
  *   <li>{@code <!-- not run: why -->} on the line above a block leaves it out.
@@ -60,7 +60,7 @@ final class DocumentsTest {
         return found;
     }
 
-    private static List<String> statementsOf(Document document) throws IOException {
+    static List<String> statementsOf(Document document) throws IOException {
         List<String> scripts = new ArrayList<>();
         for (MatchResult match :
                 GIVEN_OR_BLOCK.matcher(document.text()).results().toList()) {

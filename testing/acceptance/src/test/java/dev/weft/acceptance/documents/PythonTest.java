@@ -1,0 +1,89 @@
+package dev.weft.acceptance.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Trino's own Python client, with SQLAlchemy and pandas, and the parser that Superset and Ibis use. */
+final class PythonTest {
+    private static final Path PYTHON = Distribution.sourceRoot().resolve("build/python/bin/python");
+    private static final Path SCRIPTS = Distribution.sourceRoot().resolve("testing/acceptance/src/test/python");
+    private static final Pattern EXAMPLE = Pattern.compile("(?ms)^```python\\n(.*?)^```");
+
+    /** sqlglot cannot read the table functions of the same names, which is why these exist. */
+    private static final Pattern SCALAR_SCORING = Pattern.compile("(?<!TABLE\\()\\b(predict|explain_prediction)\\(");
+
+    @BeforeAll
+    static void needsPython() {
+        assumeTrue(Files.isExecutable(PYTHON), "./weft test found no micromamba, mamba or conda");
+    }
+
+    @Test
+    void theExampleOfTheManualRuns() throws IOException {
+        Document page = Document.in("docs").stream()
+                .filter(document -> document.toString().endsWith("clients.md"))
+                .findFirst()
+                .orElseThrow();
+        String example =
+                EXAMPLE.matcher(page.text()).results().findFirst().orElseThrow().group(1);
+        String here = example.replaceFirst("trino://[^\"]+", url("python_example"));
+        assertThat(here).isNotEqualTo(example);
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("python_example")) {
+            try {
+                DocumentsTest.statementsOf(page).forEach(sql::run);
+                assertThat(python(List.of("-c", here + "print(risks.risk.between(0, 1).sum())"))
+                                .lines())
+                        .last()
+                        .isEqualTo(String.valueOf(sql.longValue("SELECT count(*) FROM december")));
+            } finally {
+                sql.run("DROP MODEL IF EXISTS late");
+            }
+        }
+    }
+
+    @Test
+    void framesAreWrittenReadReflectedAndScored() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("python_frames")) {
+            try {
+                assertThat(python(List.of(SCRIPTS.resolve("frames.py").toString(), url("python_frames"))))
+                        .isEqualTo("passed\n");
+            } finally {
+                sql.run("DROP MODEL IF EXISTS heavy");
+            }
+        }
+    }
+
+    @Test
+    void sqlglotReadsTheScoringQueriesOfTheManual() throws IOException {
+        List<String> words = new ArrayList<>(List.of(SCRIPTS.resolve("parse.py").toString()));
+        for (Document document : Document.in(".", "docs")) {
+            DocumentsTest.statementsOf(document).stream()
+                    .filter(SCALAR_SCORING.asPredicate())
+                    .forEach(words::add);
+        }
+        assertThat(python(words).lines()).isNotEmpty().hasSize(words.size() - 1).allMatch(SCALAR_SCORING.asPredicate());
+    }
+
+    private static String url(String schema) {
+        return "trino://me@%s/weft/%s".formatted(LocalCluster.shared().server(0).getAuthority(), schema);
+    }
+
+    private static String python(List<String> arguments) {
+        List<String> words = new ArrayList<>(List.of(PYTHON.toString()));
+        words.addAll(arguments);
+        return Command.run(words, Map.of()).orThrow().out();
+    }
+}
