@@ -1,6 +1,7 @@
 package dev.weft.server.unload;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
@@ -43,7 +44,7 @@ final class ParquetJoiner implements PieceJoiner {
         int footerEnd = piece.length - Integer.BYTES - MAGIC.length;
         int footerStart = footerEnd - Slices.wrappedBuffer(piece).getInt(footerEnd);
         footer = Util.readFileMetaData(new ByteArrayInputStream(piece, footerStart, footerEnd - footerStart));
-        for (RowGroup group : footer.getRow_groups()) {
+        for (RowGroup group : requireNonNull(footer.getRow_groups())) {
             move(group, out.getCount() - MAGIC.length);
             groups.add(encode(group));
         }
@@ -66,8 +67,8 @@ final class ParquetJoiner implements PieceJoiner {
         if (group.isSetFile_offset()) {
             group.setFile_offset(group.getFile_offset() + distance);
         }
-        for (ColumnChunk chunk : group.getColumns()) {
-            ColumnMetaData column = chunk.getMeta_data();
+        for (ColumnChunk chunk : requireNonNull(group.getColumns())) {
+            ColumnMetaData column = requireNonNull(chunk.getMeta_data());
             column.setData_page_offset(column.getData_page_offset() + distance);
             if (column.isSetDictionary_page_offset()) {
                 column.setDictionary_page_offset(column.getDictionary_page_offset() + distance);
@@ -83,9 +84,8 @@ final class ParquetJoiner implements PieceJoiner {
 
     private static RowGroup decode(byte[] group) {
         try {
-            return Util.readFileMetaData(new ByteArrayInputStream(group))
-                    .getRow_groups()
-                    .getFirst();
+            FileMetaData wrapper = Util.readFileMetaData(new ByteArrayInputStream(group));
+            return requireNonNull(wrapper.getRow_groups()).getFirst();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

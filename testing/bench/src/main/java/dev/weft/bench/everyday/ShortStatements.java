@@ -33,9 +33,6 @@ final class ShortStatements {
 
     List<Row> scores() {
         Scoring.modelOfShipments(site, "small", "hidden = ARRAY[128, 64]");
-        String one = """
-                SELECT probabilities[2] FROM TABLE(predict(model => 'small', input => TABLE(
-                    SELECT '%s' AS carrier, '%s' AS service, DOUBLE '%s' AS weight_kg, %s AS pieces)))""";
         String many = """
                 SELECT carrier, service, weight_kg, pieces, probabilities[2] FROM TABLE(predict(model => 'small', input => TABLE(
                     SELECT * FROM shipments WHERE shipment_id <= 20000)))""";
@@ -43,8 +40,14 @@ final class ShortStatements {
                 "The score of one row",
                 site.sql().rows(many).stream()
                         .filter(row -> !row.contains(null))
-                        .map(row -> new Question(one.formatted(row.subList(0, 4).toArray()), row.subList(4, 5)))
+                        .map(row -> new Question(scoreOf(row.subList(0, 4)), row.subList(4, 5)))
                         .toList());
+    }
+
+    private static String scoreOf(List<Object> features) {
+        return """
+                SELECT probabilities[2] FROM TABLE(predict(model => 'small', input => TABLE(
+                    SELECT '%s' AS carrier, '%s' AS service, DOUBLE '%s' AS weight_kg, %s AS pieces)))""".formatted(features.toArray());
     }
 
     private List<Row> measure(String work, List<Question> inOrder) {

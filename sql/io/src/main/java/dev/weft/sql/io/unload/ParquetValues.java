@@ -116,7 +116,7 @@ final class ParquetValues {
             case TimestampWithTimeZoneType time -> appendInstant(time, values, position, out);
             case Type _
             when FileTypes.AS_TEXT.contains(type.getBaseName()) ->
-                VARCHAR.writeString(out, type.getObjectValue(values, position).toString());
+                VARCHAR.writeString(out, String.valueOf(type.getObjectValue(values, position)));
             // A time with more digits has the same bits.
             default -> out.append(values.getUnderlyingValueBlock(), values.getUnderlyingValuePosition(position));
         }

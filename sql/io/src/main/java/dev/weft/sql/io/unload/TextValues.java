@@ -1,6 +1,7 @@
 package dev.weft.sql.io.unload;
 
 import static dev.weft.sql.io.unload.FileTypes.refusal;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.weft.sql.io.load.Uploads;
@@ -46,11 +47,11 @@ final class TextValues {
             return HexFormat.of().formatHex(type.getSlice(values, position).getBytes());
         }
         if (type instanceof TimestampWithTimeZoneType) {
-            return oneInstant((SqlTimestampWithTimeZone) type.getObjectValue(values, position));
+            return oneInstant((SqlTimestampWithTimeZone) requireNonNull(type.getObjectValue(values, position)));
         }
         return FieldParser.isJson(type)
                 ? loadableJson(type.getSlice(values, position))
-                : type.getObjectValue(values, position).toString();
+                : String.valueOf(type.getObjectValue(values, position));
     }
 
     /** Whether a value's text stands in JSON without quotes. JSON has no NaN or infinity, so those are strings. */
