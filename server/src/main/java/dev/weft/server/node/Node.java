@@ -15,6 +15,7 @@ import dev.weft.sql.io.generate.Generators;
 import dev.weft.sql.io.geo.GeoFunctions;
 import dev.weft.sql.io.load.LoadExtension;
 import dev.weft.sql.io.lost.LostFilesExtension;
+import dev.weft.sql.io.unload.UnloadExtension;
 import dev.weft.sql.models.files.ModelFiles;
 import dev.weft.sql.models.input.FeedExtension;
 import dev.weft.sql.models.matrix.MatrixExtension;
@@ -94,6 +95,7 @@ final class Node implements AutoCloseable {
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());
         extensions.add(own(new LoadExtension(store, access)));
+        extensions.add(new UnloadExtension());
         var memory = new NodeMemory(resources.trainingBytes());
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes(), memory));
         var feed = new FeedExtension(cluster, store, access, scorers, settings.directory());

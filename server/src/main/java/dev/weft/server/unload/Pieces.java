@@ -1,24 +1,20 @@
 package dev.weft.server.unload;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.sql.io.unload.Fragment;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
+import java.util.UUID;
 
 /** Puts pieces together from their fragments. Every thread of a cluster may have one under way, so some may wait on disk. */
 final class Pieces implements AutoCloseable {
-    private record Partial(SeekableByteChannel bytes, long missing) {}
-
-    private final Map<String, Partial> underWay = new HashMap<>();
+    private final Map<String, Long> bytesReceived = new HashMap<>();
+    private final Map<String, byte[]> inMemory = new HashMap<>();
+    private final Map<String, TemporaryFile> onDisk = new HashMap<>();
     private long memoryLeft;
 
     Pieces(long memoryBytes) {
@@ -30,38 +26,52 @@ final class Pieces implements AutoCloseable {
         if (fragment.bytes().length == fragment.size()) {
             return Optional.of(fragment.bytes());
         }
-        Partial before = underWay.get(fragment.piece());
-        if (before == null) {
-            before = new Partial(roomFor(fragment.size()), fragment.size());
+        String piece = fragment.piece();
+        if (!bytesReceived.containsKey(piece) && fragment.size() > memoryLeft) {
+            Path path = Path.of(System.getProperty("java.io.tmpdir"), "weft-unload-" + UUID.randomUUID());
+            onDisk.put(piece, new TemporaryFile(path));
         }
-        var piece = new Partial(before.bytes(), before.missing() - fragment.bytes().length);
-        underWay.put(fragment.piece(), piece);
-        Channels.newOutputStream(piece.bytes().position(fragment.offset())).write(fragment.bytes());
-        if (piece.missing() > 0) {
-            return Optional.empty();
-        }
-        underWay.remove(fragment.piece());
-        memoryLeft += fragment.size();
-        try (var whole = Channels.newInputStream(piece.bytes().position(0))) {
-            return Optional.of(whole.readAllBytes());
-        }
+        bytesReceived.merge(piece, (long) fragment.bytes().length, Long::sum);
+        boolean isLast = bytesReceived.remove(piece, fragment.size());
+        TemporaryFile file = onDisk.get(piece);
+        return file == null ? addInMemory(fragment, isLast) : addToFile(file, fragment, isLast);
     }
 
     boolean areAllWhole() {
-        return underWay.isEmpty();
+        return bytesReceived.isEmpty();
     }
 
-    private SeekableByteChannel roomFor(long size) throws IOException {
-        memoryLeft -= size;
-        return memoryLeft >= 0
-                ? new SeekableInMemoryByteChannel(Math.toIntExact(size))
-                : Files.newByteChannel(Files.createTempFile("weft-unload-", ""), READ, WRITE, DELETE_ON_CLOSE);
+    private Optional<byte[]> addInMemory(Fragment fragment, boolean isLast) {
+        byte[] bytes = inMemory.computeIfAbsent(fragment.piece(), _ -> {
+            memoryLeft -= fragment.size();
+            return new byte[Math.toIntExact(fragment.size())];
+        });
+        ByteBuffer.wrap(bytes).put(Math.toIntExact(fragment.offset()), fragment.bytes());
+        if (!isLast) {
+            return Optional.empty();
+        }
+        inMemory.remove(fragment.piece());
+        memoryLeft += fragment.size();
+        return Optional.of(bytes);
+    }
+
+    private Optional<byte[]> addToFile(TemporaryFile file, Fragment fragment, boolean isLast) throws IOException {
+        file.write(fragment.offset(), ByteBuffer.wrap(fragment.bytes()));
+        if (!isLast) {
+            return Optional.empty();
+        }
+        onDisk.remove(fragment.piece());
+        try (file) {
+            var bytes = new byte[Math.toIntExact(fragment.size())];
+            file.read(0, ByteBuffer.wrap(bytes));
+            return Optional.of(bytes);
+        }
     }
 
     @Override
     public void close() throws IOException {
-        for (Partial piece : underWay.values()) {
-            piece.bytes().close();
+        for (TemporaryFile file : onDisk.values()) {
+            file.close();
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.weft.sql.io.load;
 
 import dev.weft.cluster.base.BackgroundLoop;
-import dev.weft.sql.io.unload.EncodeRows;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.web.WebService;
@@ -9,7 +8,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
 import java.util.List;
 
-/** The cluster's half of {@code weft load} and {@code weft unload}. */
+/** The cluster's half of {@code weft load}. */
 public final class LoadExtension implements Extension, AutoCloseable {
     private final Store store;
     private final Uploads uploads;
@@ -23,7 +22,7 @@ public final class LoadExtension implements Extension, AutoCloseable {
 
     @Override
     public List<TableFunction<?>> tableFunctions() {
-        return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads), new EncodeRows());
+        return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads));
     }
 
     @Override

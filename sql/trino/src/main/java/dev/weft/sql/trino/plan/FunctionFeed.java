@@ -1,11 +1,11 @@
 package dev.weft.sql.trino.plan;
 
-import dev.weft.sql.spi.function.HoldsMemory;
 import static io.airlift.concurrent.MoreFutures.toListenableFuture;
 import static io.trino.operator.Operator.NOT_BLOCKED;
 import static io.trino.spi.type.BigintType.BIGINT;
 
 import com.google.common.util.concurrent.ListenableFuture;
+import dev.weft.sql.spi.function.HoldsMemory;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.function.table.TableFunctionDataProcessor;
