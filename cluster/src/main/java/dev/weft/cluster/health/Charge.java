@@ -4,9 +4,6 @@ import java.util.Optional;
 
 /** How the suspicion that one node has one ailment stands. It is slow to convict, and slower to acquit after each relapse. */
 final class Charge {
-    /** A node must stand out for this long without a break. One that is merely busy is fast now and then. */
-    static final long PROOF_MILLIS = 8_000;
-
     static final long PROBATION_MILLIS = 15_000;
 
     private static final int DOUBLINGS_MAX = 5;
@@ -50,8 +47,8 @@ final class Charge {
         probationLeftMillis = 0;
     }
 
-    boolean isProven() {
-        return suspectMillis >= PROOF_MILLIS;
+    boolean hasStoodFor(long millis) {
+        return suspectMillis >= millis;
     }
 
     void convict() {

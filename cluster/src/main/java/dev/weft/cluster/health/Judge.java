@@ -176,7 +176,7 @@ public final class Judge {
                 charge.excuse(millis);
             } else {
                 charge.worsen(millis, measure.compare(reading.millis(), peers));
-                if (charge.isProven() && mayBlame(member)) {
+                if (charge.hasStoodFor(measure.proofMillis(readings.size())) && mayBlame(member)) {
                     charge.convict();
                 }
             }

@@ -1,5 +1,6 @@
 package dev.weft.cluster.health;
 
+import com.google.common.math.DoubleMath;
 import java.util.Locale;
 
 /** Something that is timed in the same way on every node, so that the nodes can be compared. */
@@ -12,6 +13,10 @@ public enum Measure {
     TRANSFER(Ailment.SLOW_LINK, 5, 6, "ms for a megabyte"),
     /** How much of each recent second the node's heartbeats were overdue. The judge measures this itself. */
     SILENCE(Ailment.PAUSES, 250, 4, "ms of each second");
+
+    private static final long PROOF_MILLIS = 8_000;
+    private static final long PROOF_MILLIS_PER_DOUBLING = 1_250;
+    private static final double FEW_NODES = 16;
 
     private final Ailment ailment;
     private final double harmlessMillis;
@@ -32,6 +37,15 @@ public enum Measure {
 
     boolean standsOut(double millis, double peersMillis) {
         return !isHarmless(millis) && millis > timesThePeers * peersMillis;
+    }
+
+    /**
+     * How long a node must stand out without a break. One that is merely busy is fast now and then. Healthy links have bad spells,
+     * and the longest of those grows with the logarithm of their number.
+     */
+    long proofMillis(int nodes) {
+        double doublings = this == TRANSFER ? DoubleMath.log2(Math.max(1, nodes / FEW_NODES)) : 0;
+        return PROOF_MILLIS + (long) (doublings * PROOF_MILLIS_PER_DOUBLING);
     }
 
     Ailment ailment() {

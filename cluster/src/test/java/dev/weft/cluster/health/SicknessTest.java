@@ -44,6 +44,21 @@ final class SicknessTest {
     }
 
     @Test
+    void amongAThousandLinksABadSpellIsNoProofButALastingSlownessIs() {
+        nodes = 1000;
+        pass(14, node -> transfers(node == 3 ? 80 : 8));
+        pass(1, _ -> transfers(8));
+        assertThat(everBlamed).isEmpty();
+
+        pass(17, node -> transfers(node == 3 ? 80 : 8));
+        assertThat(everBlamed).containsExactly("n3");
+    }
+
+    private static Optional<Evidence> transfers(double millis) {
+        return Optional.of(new Evidence(List.of(), Map.of(Measure.TRANSFER, new Reading(millis, false)), Map.of()));
+    }
+
+    @Test
     void aRelapseDoublesTheProbation() {
         pass(10, node -> syncs(node == 3 ? 300 : 2));
         pass(16, _ -> syncs(2));

@@ -11,6 +11,10 @@ import java.util.function.LongToDoubleFunction;
  */
 public final class GrantPolicy {
     private static final int ITERATIONS_AHEAD_MIN = 2;
+
+    /** An attempt of long iterations that is to end runs those that are granted, and one more, which it saves. */
+    static final int ITERATIONS_TO_END = ITERATIONS_AHEAD_MIN + 1;
+
     private static final int ITERATIONS_AHEAD_MAX = 20_000;
     private static final long ITERATIONS_FORESEEN = 1_000_000_000;
     private static final long TIME_AHEAD = 1_000;
@@ -67,6 +71,7 @@ public final class GrantPolicy {
     private double recentMillis;
     private double recentIterations;
     private double iterationMillis;
+    private double quickestMillis;
     private boolean commitAtOnce;
     private boolean holdingBack;
 
@@ -159,6 +164,7 @@ public final class GrantPolicy {
             recentIterations = recentIterations * remembered + (iteration - finished);
             earlierMillis = iterationMillis;
             iterationMillis = Math.max(1, recentMillis) / recentIterations;
+            quickestMillis = quickestMillis == 0 ? iterationMillis : Math.min(quickestMillis, iterationMillis);
         }
         finished = iteration;
         finishedAt = iteration > 0 ? now : -1;
@@ -272,6 +278,11 @@ public final class GrantPolicy {
     /** The versions that are to be saved and are not committed yet, in ascending order. */
     List<Long> uncommitted() {
         return List.copyOf(uncommitted);
+    }
+
+    /** The least that {@link #iterationMillis} has been, which no sickness has stretched. */
+    long quickestIterationMillis() {
+        return (long) quickestMillis;
     }
 
     /** The time of an iteration, which is zero until it has been measured. */

@@ -86,16 +86,20 @@ final class Patience {
     }
 
     /**
-     * Whether to stop waiting for the commit at which a sick node would be left. One that slows every iteration may stand still for a
-     * few seconds, and take half the time of the unsaved work in all. With any other the job is at full speed for as long as it moves.
+     * Whether to stop waiting for the commit at which a sick node would be left. One that slows every iteration may delay an iteration
+     * by a few seconds, and the commit by half the time of the unsaved work. With any other the job is at full speed for as long as it moves.
      */
     boolean isExhaustedBy(Verdict sick, long leavingSince, long now) {
         long unsaved = leavingSince - grantPolicy.committedAt();
         long standstillMax = Math.max(WORTH_WAITING_MILLIS, unsaved / (2 * UNSAVED_PER_GRACE));
         long movedAt = Math.max(progressAt, forgivenAt);
         if (sick.has(Ailment.PAUSES) || sick.has(Ailment.SLOW_LINK)) {
-            return now - Math.max(movedAt, leavingSince) > standstillMax
-                    || now - leavingSince > Math.max(standstillMax, unsaved / 2);
+            long iteration = grantPolicy.quickestIterationMillis();
+            long usual = GrantPolicy.ITERATIONS_TO_END * iteration + grantPolicy.commitCost();
+            long waited = now - leavingSince;
+            return waited > standstillMax
+                    && (now - movedAt > iteration + standstillMax
+                            || waited > usual + Math.max(standstillMax, unsaved / 2));
         }
         return now - movedAt > standstillMax + 2 * iterationMillis();
     }

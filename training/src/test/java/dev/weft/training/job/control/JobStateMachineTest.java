@@ -392,7 +392,7 @@ final class JobStateMachineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"AWAY, 10", "AWAY, 30000", "SLOW_READS, 10000", "SLOW_LINK, 10"})
+    @CsvSource({"AWAY, 10", "AWAY, 30000", "SLOW_READS, 10000", "SLOW_LINK, 10", "SLOW_LINK, 4000", "SLOW_LINK, 30000"})
     void aNodeIsLeftAtACommitThatLosesNoIteration(Ailment ailment, long iterationMillis) {
         World world = new World(3, ENDLESS);
         world.iterationMillis = iterationMillis;
