@@ -59,3 +59,15 @@ One machine has neither, and never showed the false blame above. So twelve machi
 1. Is a node found whose link is a tenth as fast, or whose disk is slow, and are training and the analysts back within 30 s?
 2. What does a job keep with a kill every five minutes, once it has learned to expect them, when its commits cross real links?
 3. Does an hour of healthy load blame anybody?
+
+They were Zen 4. `weft bench analysts --train --width 3072 --scale 0.3` measured the minute that began 30 s after each onset. A healthy link moved a megabyte in 7 ms. Each row is one run, and every answer was right.
+
+| One node of twelve | Found after | Left after | Iterations a second, healthy and then | p99 over the healthy one: lookups, scans, the model, appends |
+|---|--:|--:|---|---|
+| A link of 100 Mbit/s | 16 s | 20 s | 2.22, **1.47** | 0.99, 1.00, 1.05, 1.03 |
+| A disk of 10 operations and 5 MB a second | 10 s | 17 s | 2.22, 2.04 | 0.95, 1.04, 1.41, 0.94 |
+| That link again, on other machines | 17 s | 22 s | 2.28, 2.37 | 1.08, 0.75, 0.25, 0.90 |
+| Pauses of 3 s in every 4 | 11 s | 16 s | 2.28, 2.26 | 1.84, 0.95, 0.20, 1.63 |
+
+In the first, iterations were at full speed again, but 55 of them were repeats: the job had waited 4 s for a commit, and then gone back half a minute. It now [waits longer while the commit moves](leaving-and-joining.md#who-decides).
+The third row has that change but does not show it, since that job happened to commit every 8 s. Only `JobStateMachineTest` does.

@@ -67,6 +67,13 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-05 08:20:12](20270105T082012-full-93ebad7.json) | 93ebad7 | float32 | 254 | 419 | 24.2% |  | 454 | 26.2% |  |  |  |  | 99.92 |  |
 | [2027-01-05 08:28:08](20270105T082808-full-38843a5.json) | 38843a5 | mixed | 249 | 560 | 32.3% |  | 618 | 35.7% | 6.11 | 2.58 | 3.34 | 1.42 | 45.12 |  |
 
+## `full` on 50 machines of eight Zen 5 cores, eight nodes on each
+
+| Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [2027-01-08 19:40:02](20270108T194002-full-cd8e06d.json) | cd8e06d | int8 | 255 | 1,253 | 70.7% | 17.8% | 1,527 | 86.2% | 1.79 | 0.81 | 1.52 | 1.28 | 29.84 | `--precision=int8 --seed=3921 --seconds=240 --peak=63800 --peak-int8=254000` |
+| [2027-01-08 19:46:14](20270108T194614-full-19a2af7.json) | 19a2af7 | mixed | 248 | 628 | 35.5% |  | 701 | 39.5% | 5.46 | 1.38 | 3.74 | 1.33 | 45.49 | `--precision=mixed --seed=3921 --seconds=240 --peak=63800` |
+
 ## `quarter` on 100 virtual machines of one AMD EPYC core and 4 GiB, and one gateway of eight cores (set A)
 
 | Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
@@ -191,6 +198,12 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-05 06:51:14](20270105T065114-rack-0c51c88.json) | 0c51c88 | mixed | 77 | 212 |  |  | 964 |  | 3.95 | 1.43 | 2.00 | 1.10 | 2.18 | `--with "holdout = 0.1"` |
 | [2027-01-05 06:56:31](20270105T065631-rack-8a771ee.json) | 8a771ee | mixed | 134 | 122 |  |  | 942 |  | 4.01 | 1.58 | 1.23 | 1.26 | 2.29 | `--with "holdout = 0.1"` |
 | [2027-01-05 07:07:10](20270105T070710-rack-0c51c88.json) | 0c51c88 | mixed | 227 | 903 |  |  | 1,041 |  | 3.79 | 1.77 | 1.81 | 0.46 | 2.31 | `--with "holdout = 0.1" --with "holdout_rows = 32768" --with "validate_every = 15"` |
+
+## `thousand` on 125 machines of eight EPYC cores, eight nodes on each
+
+| Run | Commit | Precision | Seconds | Whole, samples/s | Share | Of the 8-bit peak | Steady, samples/s | Share | Arithmetic, s | Links | Slowest node | Round trip | GB an iteration | Options |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [2027-01-08 20:16:19](20270108T201619-thousand-500d34e.json) | 500d34e | int8 | 245 | 1,774 | 40.0% | 10.1% | 2,144 | 48.4% | 1.24 | 0.56 | 1.06 | 0.96 | 48.60 | `--workers=1000 --megabytes=100 --precision=int8 --seed=3921 --seconds=240 --peak=159500 --peak-int8=635000` |
 
 ## Other benchmarks
 
