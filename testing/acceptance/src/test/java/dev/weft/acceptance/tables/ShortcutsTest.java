@@ -163,9 +163,17 @@ class ShortcutsTest {
     void aPreparedLookupKeepsItsPlanUnderAnyName() {
         String byId = URLEncoder.encode("SELECT name FROM items WHERE id = ?", StandardCharsets.UTF_8);
         direct.with("Prepared-Statement", "s1=" + byId).run("EXECUTE s1 USING BIGINT '1'");
-        Exchange second = direct.with("Prepared-Statement", "s2=" + byId).run("EXECUTE s2 USING BIGINT '2'");
+        Exchange second = Await.value(
+                "the short path takes it",
+                Await.PATIENCE,
+                () -> {
+                    String name = "s" + System.nanoTime();
+                    return direct.with("Prepared-Statement", name + "=" + byId)
+                            .run("EXECUTE %s USING BIGINT '2'".formatted(name));
+                },
+                next -> !next.computed());
         assertThat(second.rows()).isEqualTo("[[\"item 2\"]]");
-        assertThat(second.computed()).isFalse();
+
         assertThat(direct.with("Prepared-Statement", "s2=" + byId.replace("name", "kind"))
                         .run("EXECUTE s2 USING BIGINT '2'")
                         .rows())
@@ -330,7 +338,13 @@ class ShortcutsTest {
         Exchange second = sharing.with("User", "bob").run(sql);
         assertThat(List.of(first.outcome(), second.outcome()))
                 .containsOnly(ordinary.run(sql).outcome());
-        assertThat(second.computed()).as(second.rows()).isFalse();
+        assertThat(Await.value(
+                                "it is shared",
+                                Await.PATIENCE,
+                                () -> sharing.with("User", "bob").run(sql),
+                                next -> !next.computed())
+                        .outcome())
+                .isEqualTo(first.outcome());
     }
 
     /** Puts each literal in place of {@code $}. With the first, the statement must come to be answered in its first reply. */

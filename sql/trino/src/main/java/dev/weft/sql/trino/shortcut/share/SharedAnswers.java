@@ -191,7 +191,7 @@ public final class SharedAnswers {
             asker.becomeQuery();
         } else if (!follower.permitted
                 && (result.isPresent() || awaited.stream().anyMatch(each -> each.basis.isPresent()))) {
-            work.submit(asker, () -> place(checked(follower)));
+            work.submitInTurn(asker, () -> place(checked(follower)));
         } else if (result.isPresent()) {
             asker.answer(result.get().answer);
         } else {

@@ -17,10 +17,10 @@ public final class SharingProperty implements SystemSessionPropertiesProvider {
                 false));
     }
 
-    /** A statement with limits of its own must not wait for another. */
+    /** A statement with limits of its own must not wait for another, and an unload's files are not worth keeping. */
     static boolean allows(Asker asker) {
         return asker.wantsSharing()
                 && asker.session().getSystemProperties().keySet().stream()
-                        .noneMatch(name -> name.startsWith("query_max_"));
+                        .noneMatch(name -> name.startsWith("query_max_") || name.equals("unload_format"));
     }
 }

@@ -4,6 +4,7 @@ import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.preempt.Stops;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.spi.statement.FairQueue;
@@ -81,7 +82,7 @@ public final class BriefWork {
         threads.shutdownNow();
     }
 
-    /** Does as {@link #submit} does, but for a user who is beyond their share, only with the time that the node can spare. */
+    /** For a user who is beyond their share, the work gets only the time that the node can spare. */
     public void submitInTurn(Asker asker, Runnable work) {
         long waitNanos = admission.takeShare(asker.id()) ? 0 : spareTime.takeTurn();
         if (waitNanos == 0) {
@@ -92,7 +93,7 @@ public final class BriefWork {
         }
     }
 
-    public void submit(Asker asker, Runnable work) {
+    private void submit(Asker asker, Runnable work) {
         FairQueue.Ticket ticket = slots.join(asker.user());
         var _ = ticket.turn()
                 .thenAcceptAsync(
@@ -133,6 +134,8 @@ public final class BriefWork {
                 return;
             }
             own.charging(() -> {
+                // From its first checkpoint on, a thread is watched for loops that have none.
+                Checkpoint.pass();
                 ScopedValue.where(UNDER_WAY, true).run(work);
                 return true;
             });
