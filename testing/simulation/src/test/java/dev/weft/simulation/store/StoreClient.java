@@ -15,6 +15,7 @@ import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.lease.LeaseRecord;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,13 +55,53 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
                         .ifPresent(
                                 entry -> listed.add(FileRef.parse(entry.roots().getFirst())));
             }
-            FileRef root =
-                    acknowledged(lease, store.writeManifest(lease, anyPlacement(), new Manifest(listed, new byte[0])));
-            ledger.children.put(root, listed);
-            Transaction.Builder transaction =
-                    Transaction.on(snapshot).requireUnchanged(table).put(table, "", List.of(root.toString()));
-            commit("write", world.random.nextBoolean() ? lease.guard(transaction) : lease.guardAndEnd(transaction));
+            publish("write", lease, snapshot, table, listed);
         }
+    }
+
+    /** Joins some of a table's files into one, as the merger of tables does. Appends that came meanwhile stay. */
+    void merge() {
+        String table = anyTable();
+        withPin(pin -> {
+            List<FileRef> inputs =
+                    dataFiles(pin.snapshot(), table).stream().limit(4).toList();
+            if (inputs.size() < 2) {
+                return;
+            }
+            try (OpenLease open = store.openLease("merging")) {
+                Lease lease = open.lease();
+                var joined = new ByteArrayOutputStream();
+                for (FileRef input : inputs) {
+                    byte[] bytes = store.readAll(input);
+                    assertThat(bytes).isEqualTo(ledger.contents.get(input));
+                    joined.writeBytes(bytes);
+                }
+                FileRef merged = acknowledged(
+                        lease, store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(joined.toByteArray())));
+                ledger.contents.put(merged, joined.toByteArray());
+                Snapshot now = boot.catalog().snapshot();
+                List<FileRef> listed = new ArrayList<>(dataFiles(now, table));
+                if (listed.containsAll(inputs)) {
+                    listed.removeAll(inputs);
+                    listed.add(merged);
+                    publish("merge", lease, now, table, listed);
+                }
+            }
+        });
+    }
+
+    private List<FileRef> dataFiles(Snapshot snapshot, String table) {
+        Snapshot alone = Snapshot.EMPTY.advance(0, snapshot.get(table).stream().toList(), List.of());
+        return ledger.reachable(alone).stream().filter(file -> !file.manifest()).toList();
+    }
+
+    private void publish(String kind, Lease lease, Snapshot snapshot, String table, List<FileRef> listed) {
+        FileRef root =
+                acknowledged(lease, store.writeManifest(lease, anyPlacement(), new Manifest(listed, new byte[0])));
+        ledger.children.put(root, listed);
+        Transaction.Builder transaction =
+                Transaction.on(snapshot).requireUnchanged(table).put(table, "", List.of(root.toString()));
+        commit(kind, world.random.nextBoolean() ? lease.guard(transaction) : lease.guardAndEnd(transaction));
     }
 
     private FileRef acknowledged(Lease lease, StoredFile stored) {

@@ -28,6 +28,7 @@ final class StoreSimulation {
     private final StoreLedger ledger;
     private Optional<StoreBackups> backups = Optional.empty();
     private boolean storming = true;
+    private boolean merging;
 
     StoreSimulation(long seed, StoreWorld.Variant variant) {
         world = new StoreWorld(seed, variant, this::boot);
@@ -37,6 +38,11 @@ final class StoreSimulation {
 
     StoreSimulation withBackups() {
         backups = Optional.of(new StoreBackups(world, ledger));
+        return this;
+    }
+
+    StoreSimulation withMerging() {
+        merging = true;
         return this;
     }
 
@@ -79,6 +85,14 @@ final class StoreSimulation {
     private void boot(StoreProcess boot) {
         var client = new StoreClient(world, ledger, boot, boot.startStore());
         backups.ifPresent(all -> all.start(boot, client.store(), () -> storming));
+        if (merging) {
+            boot.repeat(() -> {
+                world.sleepUpTo(20);
+                if (storming) {
+                    client.merge();
+                }
+            });
+        }
         for (int thread = 0; thread < 2; thread++) {
             boot.repeat(() -> {
                 world.sleepUpTo(8);

@@ -52,6 +52,19 @@ final class StoreSimulationTest {
     }
 
     @Test
+    void losesNothingWhileFilesAreMergedBalancedAndBackedUp() {
+        Map<String, Long> totals = Seeds.run(
+                Seeds.count(15),
+                seed -> new StoreSimulation(seed, Variant.WITHOUT_RETENTION)
+                        .withMerging()
+                        .withBackups()
+                        .run());
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKeys("merge", "group balanced", "backup read back");
+        }
+    }
+
+    @Test
     void findsTheKeptFilesThatAnOldCatalogNames() {
         Map<String, Long> totals =
                 Seeds.run(Seeds.count(30), seed -> new StoreSimulation(seed, Variant.WITH_RECOVERIES).run());
