@@ -45,7 +45,7 @@ A holder refuses a file whose group has changed since it was chosen. With files 
 
 ## What each part gains
 
-`BalancerTest` plays the year with the real rules and counted bytes. It is harder than the review's: one restart in a hundred outlasts the grace.
+`GroupBalancerTest` plays the year with the real rules and counted bytes. It is harder than the review's: one restart in a hundred outlasts the grace.
 
 | At the year's end, and in brackets at its worst | Groups | Fullest over the mean | Eight disks lose files |
 |---|--:|--:|--:|
@@ -57,7 +57,7 @@ A holder refuses a file whose group has changed since it was chosen. With files 
 Sealing alone spreads each repair, and so leaves more triples behind. Three further seeds with both end at 1.05 to 1.06, and are at worst 1.11 and 0.25%. The balancer copies 11 TB in the year, or 28 GB for each node.
 
 After 24 nodes are doubled the fullest has 1.05 to 1.06 times the mean, for 0.98 times the copying that an even spread needs at the least. Three nodes doubled need 1.28 times that, and one node added to 24 needs 1.55 times, since two triples change as well.
-`UpkeepTest` shows repair and doubling with 24 whole store nodes. On 400 nodes, 64 buckets now use 192 nodes once each, 256 put at most two on a node, and 1,024 at most eight.
+`GroupUpkeepTest` shows repair and doubling with 24 whole store nodes. On 400 nodes, 64 buckets now use 192 nodes once each, 256 put at most two on a node, and 1,024 at most eight.
 
 **A new disk is not the newcomer of choice any more.** Alone it would take 2.5 hours over 300 GB. The groups go to twelve nodes, and the balancer brings them back to the new disk afterwards. That copies them twice, but the second time nothing is missing.
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param copies how many members it should have, machines permitting
  * @param sealed it is {@linkplain GroupSize large enough}, and writers choose it no more
  * @param sealedAfter the revision of the entry that the seal replaced, until the group changes again, and otherwise zero
- * @param balancing it is moving at the {@link Balancer}'s wish, so its leavers go although they are sound
+ * @param balancing it is moving at the {@link GroupBalancer}'s wish, so its leavers go although they are sound
  */
 public record CopyGroup(int id, int copies, List<Holder> holders, boolean sealed, long sealedAfter, boolean balancing) {
     public static final String PREFIX = "store/group/";

@@ -12,7 +12,7 @@ import java.util.List;
  * The triples of nodes on which files with three copies belong. Each node is in three, so there are as many triples as
  * nodes. More would share a repair among more disks, and make it likelier that several lost disks make up a triple.
  *
- * <p>The plan only guides writers and the {@link Balancer}. No copy is found or given up by it.
+ * <p>The plan only guides writers and the {@link GroupBalancer}. No copy is found or given up by it.
  *
  * @param triples of node ids, as {@link TripleSearch} left them
  * @param absent the members that are left out, because they have been silent for long

@@ -6,8 +6,8 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
-import dev.weft.store.group.Balancer;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.GroupBalancer;
 import dev.weft.store.group.GroupSize;
 import dev.weft.store.group.StandIns;
 import dev.weft.store.group.TriplePlan;
@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Keeps the recorded {@link TriplePlan} up to date, and asks the {@link Balancer} for moves once it has stood for a while. */
+/** Keeps the recorded {@link TriplePlan} up to date, and asks the {@link GroupBalancer} for moves once it has stood for a while. */
 final class Balancing {
     /** Nodes are often added one after another, and each changes the plan. */
     private static final Duration CALM = Duration.ofSeconds(30);
@@ -57,7 +57,7 @@ final class Balancing {
                 || findings.live().anyManifestOutOfReach().isPresent()) {
             return List.of();
         }
-        return Balancer.moves(plan.among(Member.allIn(snapshot)), groups, size, facts(snapshot, findings));
+        return GroupBalancer.moves(plan.among(Member.allIn(snapshot)), groups, size, facts(snapshot, findings));
     }
 
     private TriplePlan currentPlan(Snapshot snapshot, MaintenanceFindings findings) {
@@ -75,9 +75,9 @@ final class Balancing {
         return new TriplePlan(plan.triples(), absent).revisedFor(Member.allIn(snapshot));
     }
 
-    private Balancer.Facts facts(Snapshot snapshot, MaintenanceFindings findings) {
+    private GroupBalancer.Facts facts(Snapshot snapshot, MaintenanceFindings findings) {
         Predicate<List<Member>> canBeReliedOn = standIns.reliableIn(snapshot);
-        return new Balancer.Facts() {
+        return new GroupBalancer.Facts() {
             @Override
             public long bytes(CopyGroup group) {
                 return findings.live().bytes(group.id());

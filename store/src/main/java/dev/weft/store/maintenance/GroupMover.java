@@ -2,6 +2,7 @@ package dev.weft.store.maintenance;
 
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.health.Duty;
@@ -18,7 +19,9 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** Starts and ends the moves of groups, reopens those that have become small, retires those that stay empty, and removes members that have drained. */
 final class GroupMover {
@@ -26,10 +29,12 @@ final class GroupMover {
     private static final int GRACE_PERIODS_BEFORE_RETIRING = 10;
 
     private static final int CHANGES_PER_TRANSACTION = 32;
+    private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(3);
 
     private record Place(String node, int group) {}
 
     private final ClusterNode cluster;
+    private final Executor executor;
     private final StandIns standIns;
     private final GroupSize size;
     private final Balancing balancing;
@@ -37,7 +42,8 @@ final class GroupMover {
     private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
 
-    GroupMover(ClusterNode cluster, Duration grace, GroupSize size) {
+    GroupMover(ClusterNode cluster, Executor executor, Duration grace, GroupSize size) {
+        this.executor = executor;
         this.cluster = cluster;
         this.standIns = new StandIns(cluster);
         this.size = size;
@@ -59,6 +65,7 @@ final class GroupMover {
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
         var regrouping =
                 new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
+        List<CopyGroup> settling = new ArrayList<>();
         List<CopyGroup> changed = new ArrayList<>();
         List<CopyGroup> afterwards = new ArrayList<>();
         for (CopyGroup group : groups) {
@@ -68,7 +75,9 @@ final class GroupMover {
             // A moving group has taken no file since its entry was written.
             long changedAt = group.revisionIn(snapshot);
             if (next.equals(group) && group.moving()) {
-                next = findings.canSettle(group, horizon, changedAt) ? group.settled() : group;
+                if (findings.canSettle(group, horizon, changedAt)) {
+                    settling.add(group.settled());
+                }
             } else if (next.equals(group) && group.sealed() && findings.hasRoomAgain(group, size)) {
                 next = group.reopened();
             }
@@ -78,12 +87,33 @@ final class GroupMover {
             }
         }
         change(snapshot, changed);
+        change(snapshot, confirmed(settling, findings));
         change(snapshot, balancing.moves(snapshot, afterwards, findings));
         members.stream()
                 .filter(member -> CopyGroup.hasDrained(snapshot, member.id()))
                 // A gateway that runs stays a member, since it has a vote.
                 .filter(member -> !(member.gateway() && cluster.membership().isAlive(member.id())))
                 .forEach(this::remove);
+    }
+
+    /**
+     * The groups whose holders all stand by their reports. Those may be ten seconds old by now, since a round waits for its
+     * slowest node.
+     */
+    private List<CopyGroup> confirmed(List<CopyGroup> groups, MaintenanceFindings findings) {
+        List<Member> holders = groups.stream()
+                .flatMap(group -> group.nodes().stream())
+                .distinct()
+                .map(findings.members()::get)
+                .toList();
+        Map<String, Boolean> answers = FanOut.ask(
+                holders,
+                Member::id,
+                holder -> cluster.rpc().call(holder, SweepOrder.CONFIRM, null, CONFIRM_TIMEOUT),
+                executor);
+        return groups.stream()
+                .filter(group -> group.nodes().stream().allMatch(node -> answers.getOrDefault(node, false)))
+                .toList();
     }
 
     private Regrouping.Disks disks(List<CopyGroup> groups, MaintenanceFindings findings, Set<String> standingIn) {

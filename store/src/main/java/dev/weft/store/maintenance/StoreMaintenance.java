@@ -87,7 +87,7 @@ public final class StoreMaintenance {
         this.census = new LeaseCensus(cluster, executor, grace);
         this.laggingGateways = new LaggingGateways(cluster, executor, grace);
         this.lists = new LiveListSender(cluster.rpc(), live, random);
-        this.mover = new GroupMover(cluster, grace, size);
+        this.mover = new GroupMover(cluster, executor, grace, size);
     }
 
     public StoreStatus round() {

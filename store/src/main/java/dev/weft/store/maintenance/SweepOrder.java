@@ -36,6 +36,9 @@ record SweepOrder(
     static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
     static final Endpoint<SweepOrder, Report> RUN = new Endpoint<>("store.sweep", SweepOrder.class, Report.class);
 
+    /** Asks whether the node's last report still holds: it has not restarted since, and has found no copy bad. */
+    static final Endpoint<Void, Boolean> CONFIRM = new Endpoint<>("store.confirm", Void.class, Boolean.class);
+
     /** The stamp of the empty list. */
     static final long EMPTY_LIST = 0;
 

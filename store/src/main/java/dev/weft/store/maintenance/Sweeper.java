@@ -58,6 +58,7 @@ public final class Sweeper {
 
     private long listStamp = SweepOrder.EMPTY_LIST;
     private long sweptRevision;
+    private volatile long lossesAtLastSweep = -1;
 
     public Sweeper(
             String self,
@@ -82,6 +83,7 @@ public final class Sweeper {
             return RpcMessage.of(null);
         });
         rpc.handle(SweepOrder.RUN, this::run);
+        rpc.handle(SweepOrder.CONFIRM, _ -> copies.losses() == lossesAtLastSweep);
     }
 
     private synchronized void edit(Edit edit, ByteBuffer files) {
@@ -107,6 +109,7 @@ public final class Sweeper {
                 throw new ClusterException("The order to sweep is out of date");
             }
             sweptRevision = sweepOrder.horizon().revision();
+            lossesAtLastSweep = copies.losses();
             deleteGarbage(sweepOrder);
             // Audits come first, so that any damage which a finished audit has found shows as missing below.
             Set<Integer> audited = scrubber.audit(sweepOrder.audits());

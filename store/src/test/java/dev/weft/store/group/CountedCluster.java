@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** A cluster whose tables are placed, sealed, repaired and balanced by the real rules, but whose bytes are only counted. */
-final class CountedCluster implements Regrouping.Disks, Balancer.Facts {
+final class CountedCluster implements Regrouping.Disks, GroupBalancer.Facts {
     static final long GB = 1_000_000_000;
 
     final Set<String> down = new HashSet<>();
@@ -91,7 +91,7 @@ final class CountedCluster implements Regrouping.Disks, Balancer.Facts {
     /** Carries out the balancer's moves until it has no more. */
     void balance() {
         for (int round = 0; round < 1_000; round++) {
-            List<CopyGroup> moves = Balancer.moves(triples, List.copyOf(groups.values()), GroupSize.USUAL, this);
+            List<CopyGroup> moves = GroupBalancer.moves(triples, List.copyOf(groups.values()), GroupSize.USUAL, this);
             if (moves.isEmpty()) {
                 return;
             }

@@ -364,6 +364,32 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aMoveDoesNotEndOnTheReportsOfHoldersThatHaveSinceFoundTheirCopiesBad() throws IOException {
+        start(4);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        setState(Member.State.DRAINING, id(1));
+        runRounds(2);
+        assertThat(groupOf(file).nodes()).containsExactly(id(0), id(1), id(2));
+
+        // The last node is swept after the others have reported.
+        cluster.network().deliverIf((_, to) -> {
+            if (to.equals(id(3))
+                    && copy(0, file).toFile().delete()
+                    && copy(2, file).toFile().delete()) {
+                assertThat(store(0).locate(List.of(file)).get(file)).hasSize(1);
+            }
+            return true;
+        });
+        runRounds(1);
+        cluster.network().deliverIf((_, _) -> true);
+        assertThat(copiesOf(file)).containsExactly(1);
+
+        runMaintenance();
+        assertThat(store(3).readAll(file)).isEqualTo(bytes);
+        assertThat(groupOf(file).nodes()).containsExactly(id(0), id(2));
+    }
+
+    @Test
     void aCopyThatARecoveryHasLostTrackOfMendsThoseThatHaveRottedUnnoticed() throws IOException {
         start(3);
         runMaintenance();

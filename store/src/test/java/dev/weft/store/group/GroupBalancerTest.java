@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class BalancerTest {
+final class GroupBalancerTest {
     /**
      * 40 TB grow by 30 GB a day. Each month a disk is lost, and each quarter every node restarts while all others write. One
      * in a hundred takes so long that its copies are made again. {@code -Dsimulation.seed=S} plays another year.

@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Sealing, repair and balancing among whole store nodes, on disks in memory. */
-final class UpkeepTest {
+final class GroupUpkeepTest {
     private record Node(ClusterNode cluster, StoreNode store, SimulatedDisk disk) {
         String id() {
             return cluster.self().id();

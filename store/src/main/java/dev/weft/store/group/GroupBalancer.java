@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * or a repair left elsewhere back onto the planned {@link Triples}, and moves groups between those to even out the nodes'
  * bytes. Like {@link Regrouping} it only marks holders, so none of its decisions can cost a copy.
  */
-public final class Balancer {
+public final class GroupBalancer {
     /** What the last round of maintenance found. */
     public interface Facts {
         long bytes(CopyGroup group);
@@ -60,7 +60,7 @@ public final class Balancer {
     private final long mean;
     private final long tolerance;
 
-    private Balancer(Triples triples, List<CopyGroup> groups, GroupSize size, Facts facts) {
+    private GroupBalancer(Triples triples, List<CopyGroup> groups, GroupSize size, Facts facts) {
         this.triples = triples;
         this.facts = facts;
         usable = triples.all().stream().filter(facts::isUsable).toList();
@@ -88,7 +88,7 @@ public final class Balancer {
 
     /** The groups that should begin to move, as they then are. */
     public static List<CopyGroup> moves(Triples triples, List<CopyGroup> groups, GroupSize size, Facts facts) {
-        var balancer = new Balancer(triples, groups, size, facts);
+        var balancer = new GroupBalancer(triples, groups, size, facts);
         balancer.foldStrays();
         balancer.evenOut();
         return balancer.moves;
@@ -136,7 +136,7 @@ public final class Balancer {
             moved = false;
             List<List<Member>> lightest = lightest();
             List<List<String>> fullestFirst = usable.stream()
-                    .map(Balancer::ids)
+                    .map(GroupBalancer::ids)
                     .sorted(comparingLong(triple -> -meanLoad(triple)))
                     .toList();
             for (List<String> from : fullestFirst) {
