@@ -44,3 +44,19 @@ A table at rest is tidied further. Rest is judged against the table's own pace, 
 An updated row is old, and in a new file it would stretch that file's bounds in time. So such rows have a chain of their own until they are dealt. The rest of their file keeps its place.
 
 The count leaves out the copies that users' changes make. Those rewrite whole files, and only deletion vectors would bound them.
+
+## Measured
+
+All on a shared Zen 5 EPYC at a load of 80 to 110, once each, with every answer checked and no job beside. The table has 256 buckets and 4 million rows of three columns.
+Each figure is a ratio to the same rows loaded at once. *Growing* is the table as it was at its last append, and *at rest* is the table once the merger had ended.
+
+| Run | Scan, at rest | Lookup, at rest | Scan, growing | Lookup, growing | Most writes of a row | All data bytes written |
+|---|--:|--:|--:|--:|--:|--:|
+| `weft bench appends --appends 1000 --rows 4000 --update-every 25`: three nodes, SQL, wall time | 0.90 | 1.02 | 2.7 | 6.6 | 5 | 7.5 |
+| 20,000 appends and 200 updates in one process, without SQL: the readers' processor time | 1.06 | 1.32 | 1.27 | 14 | 5 | 6.6 |
+
+- The second run's baseline is kind, since its one writer ran short of memory and made 488 files. That run ended with two files in each bucket, because the last join ran beside the last deal. Deals now go first, and the first run ended with 257 files.
+- We wanted lookups within 1.5 times throughout, and have that only at rest. At the second run's end a lookup opened 68 files and read 16 times the bytes, for 22 ms instead of 1.6.
+  Joined loose files with a row group for each range of buckets should cut most of the bytes. That is not tried.
+- We wanted all bytes within five times too. The last column also holds the updates' copies, the footers of tiny files, and any step that lost to an update. We did not separate those.
+- 5,120 files of 40 columns in format 2 became 256 within 15 s of the node's start, with a heap of 512 MB. After 60 more appends, `optimize` took 16 s.
