@@ -91,6 +91,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
 | [Starting from cached classes](class-caches.md) | A cache that the agents can live with, and what else a start spent its time on |
+| [Backups that every node writes](parallel-backups.md) | Backups to S3 or a shared folder that resume; two writers; bringing lost files back |
 | [Backups and formats](backups-and-formats.md) | A backup without a pause; what a release refuses to read |
 | [The console and model files](console-and-model-files.md) | A console that is only a client; export and import |
 | [Silent gateways](silent-gateways.md) | How a command tells a slow gateway from one that is gone |

@@ -21,8 +21,7 @@ few that describe the cluster, so users and grants came along without a line for
 - **Rights compare revisions**, to tell a table from a later one of its name. A restore shifts them below zero, which keeps their order.
   Jobs are named by revisions too, and are left out.
 
-The client does the walking, and the folder is on its machine. Having each node write to shared storage would scale, but we cannot
-assume that there is any. On one busy machine, a backup of 311 MB took 4.5 s, and 1.8 s when nothing had changed.
+At first the client did the walking, and the folder was on its machine, since we could not assume any shared storage. [The nodes now write it](parallel-backups.md). Through the client, on one busy machine, a backup of 311 MB took 4.5 s, and 1.8 s when nothing had changed.
 
 ## Formats
 

@@ -17,7 +17,7 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
     SickAndAbsentNodesTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
-    MillionFilesTest UpkeepTest MountedDiskTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
+    MillionFilesTest UpkeepTest MountedDiskTest BadDayTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
 # Whatever starts, stops or damages real gateways is among them.
