@@ -62,6 +62,7 @@ final class ScalarPredictTest {
                 "SELECT sum(CASE WHEN id > 9 AND $.prediction THEN id END) FROM #",
                 "SELECT count(*) FROM # JOIN (VALUES true) v(wanted) ON $.prediction = wanted",
                 "SELECT count(*) FROM later WHERE id - 3000 IN (SELECT id FROM # WHERE $.probabilities[2] BETWEEN 0.2 AND 0.7)",
+                "SELECT count(*) FROM later l WHERE EXISTS (SELECT 1 FROM # WHERE p.id + 3000 = l.id AND $.prediction)",
                 "WITH s AS (SELECT id, $.prediction AS c FROM #) SELECT count(*) FROM s a JOIN s b ON a.id = b.id + 1 AND a.c = b.c"
             })
     void anExpressionGetsWhatTheTableFunctionGives(String query) {

@@ -29,6 +29,7 @@ import io.trino.sql.planner.plan.TableFunctionNode;
 import io.trino.sql.planner.plan.TableFunctionNode.PassThroughColumn;
 import io.trino.sql.planner.plan.TableFunctionNode.PassThroughSpecification;
 import io.trino.sql.planner.plan.TableFunctionNode.TableArgumentProperties;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,17 +86,19 @@ record BatchScalarCalls() implements PlanOptimizer {
             return new ProjectNode(project.getId(), source, columns.build());
         }
 
-        /** The other conditions come first, since they may be there to keep out rows on which the call would fail. */
+        /**
+         * The other conditions come first, since they may be there to keep out rows on which the call would fail. One that refers to an
+         * outer query does not, since Trino could not lift it through the function.
+         */
         PlanNode rewrite(FilterNode filter) {
-            List<Expression> conditions = IrUtils.extractConjuncts(filter.getPredicate());
-            source = new FilterNode(
-                    context.idAllocator().getNextId(),
-                    source,
-                    IrUtils.combineConjuncts(conditions.stream()
-                            .filter(condition -> !hasCall(condition))
-                            .toList()));
-            Expression rest = withoutCalls(IrUtils.combineConjuncts(
-                    conditions.stream().filter(BatchScalarCalls::hasCall).toList()));
+            List<Expression> early = new ArrayList<>();
+            List<Expression> late = new ArrayList<>();
+            for (Expression condition : IrUtils.extractConjuncts(filter.getPredicate())) {
+                boolean isOwn = source.getOutputSymbols().containsAll(SymbolsExtractor.extractUnique(condition));
+                (isOwn && !hasCall(condition) ? early : late).add(condition);
+            }
+            source = new FilterNode(context.idAllocator().getNextId(), source, IrUtils.combineConjuncts(early));
+            Expression rest = withoutCalls(IrUtils.combineConjuncts(late));
             return new FilterNode(filter.getId(), source, rest);
         }
 
