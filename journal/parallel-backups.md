@@ -55,7 +55,7 @@ Real processes were also killed under a backup of 479 MB. Without a worker it fi
 A restore from S3 finished with the right rows after its gateway was killed, and then a worker. It had kept only 15 MB, probably because the twelve batches under way, of up to 32 MB each, were most of so small a backup.
 Against S3Proxy the backup took 60 s, and whose time that was has not been measured.
 
-`BackupSimulationTest` has all three gateways back up to one target under the store's faults, and checks after every change to the target that each date is whole. It passed 2,000 schedules beyond those of the suite.
+`BackupSimulationTest` has all three gateways back up to one target under the store's faults, and checks after every change to the target that each date is whole. It passed 3,000 schedules beyond those of the suite.
 
 ## Wrong guesses
 
