@@ -63,7 +63,8 @@ Means, bounds and knots stay. New ones could be made up for only within the old 
 - A view may list its columns. Refusing the change would protect stored views but no application, and an error would stop both at the moment of publishing. So a column that a change brings is NULL where an input lacks it.
   The price is that a misspelt name of such a column goes unnoticed by `predict`.
 
-**A cross** hashed a category's position, and new values move those of `(other)` and NULL. They now keep their codes. The vectors of `(other)` cannot be copied for a new value, since a key does not show its parts. So that refit is not published.
+**A cross** hashed a category's position, and new values move those of `(other)` and NULL. They now keep their codes. The vectors of `(other)` cannot be copied for a new value, since a key does not show its parts. So that refit is not published. Nor is one that gives
+terms to a bag which ignored unknown ones, since a bag of only those was flagged as empty.
 
 **Held-out rows without an id** were hashed by all columns, so one more would have moved nearly all of them. They are now hashed by the columns that did so before. But rows that are alike in those then share a side, which
 holds out values and not rows. Numbering them by the new columns would move rows whenever one is appended. So if over 5% of the rows repeat, or one of those columns goes, the split is made anew, and the answer says so.

@@ -243,6 +243,9 @@ record ChangingStatements(
             all.add("NULL where an input to score lacks it: "
                     + String.join(", ", inputs.optionalColumns().keySet()));
         }
+        if (!outcome.published()) {
+            all.add("Not published, since it may not predict as the published version does; train it, or PUBLISH it");
+        }
         return List.of(List.of(model.name(), outcome.version(), outcome.published(), all));
     }
 }
