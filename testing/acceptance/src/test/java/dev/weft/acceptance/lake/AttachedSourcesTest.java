@@ -119,7 +119,7 @@ final class AttachedSourcesTest {
     void aJobFailsIfItsSnapshotOrOneOfItsFilesIsGone() throws IOException {
         String creation = "CREATE TABLE writer.main.brief AS " + ROWS.formatted(1, 300);
         sql.execute(creation);
-        create("orphan", "ice.main.brief");
+        create("orphan", "ice.main.brief FOR TIMESTAMP AS OF current_timestamp(6) - INTERVAL '0.001' SECOND");
         sql.run("TRAIN MODEL orphan TO VERSION 2");
         sql.execute("DROP TABLE writer.main.brief");
         sql.execute(creation);

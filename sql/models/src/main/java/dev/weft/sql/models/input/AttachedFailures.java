@@ -5,6 +5,7 @@ import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.job.control.Diagnosis;
+import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -48,6 +49,9 @@ final class AttachedFailures {
     private static final Set<String> UNREACHABLE = Set.of(
             "java.net.SocketException",
             "java.io.InterruptedIOException",
+            "javax.net.ssl.SSLException",
+            "org.apache.http.ConnectionClosedException",
+            "org.apache.hc.core5.http.ConnectionClosedException",
             "software.amazon.awssdk.core.exception.SdkClientException",
             "org.apache.iceberg.exceptions.ServiceFailureException",
             "org.apache.iceberg.exceptions.ServiceUnavailableException",
@@ -60,13 +64,7 @@ final class AttachedFailures {
         String code = failure.getErrorCode().getName();
         Set<String> kinds = Stream.concat(Stream.of(code), causes.stream().flatMap(cause -> cause.types().stream()))
                 .collect(Collectors.toSet());
-        boolean ofALibrary = kinds.stream().anyMatch(LIBRARIES.asMatchPredicate());
-        // The engine blames a view for whatever goes wrong while its tables are looked up.
-        boolean ofACatalog = failure.getErrorCode().equals(StandardErrorCode.INVALID_VIEW.toErrorCode())
-                ? ofALibrary || causes.stream().anyMatch(Diagnosis::isFaultOfTheCluster)
-                : failure.getErrorCode().getType() != ErrorType.USER_ERROR
-                        && (ofALibrary || CODES.matcher(code).matches());
-        if (!ofACatalog) {
+        if (!isOfACatalog(failure.getErrorCode(), kinds, causes)) {
             return Optional.empty();
         }
         String root = causes.isEmpty()
@@ -87,5 +85,20 @@ final class AttachedFailures {
         String message = "Cannot read the model's source: " + reason;
         return Optional.of(
                 outage ? new ClusterException(message, failure) : new SuspectFailure(message, false, failure));
+    }
+
+    private static boolean isOfACatalog(ErrorCode code, Set<String> kinds, List<RemoteFailure> causes) {
+        boolean ofALibrary = kinds.stream().anyMatch(LIBRARIES.asMatchPredicate());
+        // The engine blames a view for whatever goes wrong while its tables are looked up.
+        if (code.equals(StandardErrorCode.INVALID_VIEW.toErrorCode())) {
+            return ofALibrary || causes.stream().anyMatch(Diagnosis::isFaultOfTheCluster);
+        }
+        // A file counts as damaged if the store fails in the middle of a page's header.
+        if (code.equals(StandardErrorCode.NOT_SUPPORTED.toErrorCode())) {
+            return !Collections.disjoint(kinds, UNREACHABLE)
+                    || kinds.contains("software.amazon.awssdk.services.s3.model.S3Exception");
+        }
+        return code.getType() != ErrorType.USER_ERROR
+                && (ofALibrary || CODES.matcher(code.getName()).matches());
     }
 }

@@ -9,6 +9,7 @@ import dev.weft.training.input.FeedException;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +21,8 @@ final class SourceFreezer {
     private SourceFreezer() {}
 
     static FrozenQuery freeze(SourceQueries queries, SourceQuery query, Snapshot snapshot) {
-        Instant now = Instant.now();
+        // A table that is read as of some time is pinned under that time, which must be the one that is recorded.
+        Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         InternalQueries.Description description = queries.describe(query, snapshot, now);
         FrozenTables frozen = description.frozen();
         for (InternalQueries.FunctionUse function : description.functions()) {

@@ -16,6 +16,7 @@ import io.trino.spi.TrinoException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -59,6 +60,10 @@ final class SourceFailuresTest {
                 .map(cause -> diagnosis(StandardErrorCode.INVALID_VIEW, RemoteFailure.of(cause))
                         .outlook())
                 .containsExactly(Outlook.PASSING, Outlook.FINAL, Outlook.FINAL, Outlook.SUSPECT, Outlook.FINAL);
+        assertThat(List.of(new SocketException(), new IOException()))
+                .map(cause -> diagnosis(StandardErrorCode.NOT_SUPPORTED, RemoteFailure.of(cause))
+                        .outlook())
+                .containsExactly(Outlook.PASSING, Outlook.FINAL);
     }
 
     private static Diagnosis diagnosis(StandardErrorCode code, RemoteFailure cause) {
