@@ -84,3 +84,5 @@ guesses are tested as before. Those that a column does not fit are gone after it
 After that, guessing was 24% of the samples, and nearly half of it a surprise: every date went through the regular expression for numbers such as `12 kg`, with a checkpoint in each of its loops. A look at the bytes now comes first,
 there and in the tests for `NA` and for a repeated header.
 
+With the shortcuts alone, `weft bench everyday load` took 6.0 times as long as DuckDB (15.1 s against 2.5 s), and the nodes used 38 s of processor time. With the look at the bytes they used 29 s, against DuckDB's 7.1 s. The machine, a Zen 5 EPYC,
+was by then so overloaded that wall times meant nothing (22.5 s against 13.5 s). So our target of 4 is not shown. Writing the table is now the largest part.

@@ -17,5 +17,8 @@ Sorted rows, and results estimated at under 16 MB, are encoded by one thread abo
 more than one response between small nodes may hold. So it travels as fragments of 1 MB. Those of all threads mix, and on a large cluster more pieces may be under way than the client has memory for. The rest wait in temporary files.
 
 
+**Measured** with `weft bench everyday unload`, on three nodes of two threads. The machine was a Zen 5 EPYC with a load of 70 on 32 cores, so only ratios mean much. Parquet took 6.8 and 7.8 s, beside DuckDB's 1.7 and 1.9 s. That is 4.2 times, and
+misses our target of 3. CSV took 3.6 times as long as DuckDB. Our times include the command's start, of about 1.3 s. A third of the client's samples were then in Jackson's decoding of Base64. The JDK's has replaced it, and we have not timed that.
+
 **Printing.** `weft sql` took 25.8 s of processor time to print a million rows as CSV. We guessed at the launcher, which turns off the optimizing compiler, and were wrong: with it, the command took 10.2 s against 11.1 s, and once 80 s, and `SELECT 1` took
 1.8 s against 1.0 s. The cause was a regular expression over the column's type, run for every value. Without that it took 11.1 s, and with a first heap of 128 MB 9.5 s. What is left is mostly the JDBC driver's.
