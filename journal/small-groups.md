@@ -63,6 +63,9 @@ After 24 nodes are doubled the fullest has 1.05 to 1.06 times the mean, for 0.98
 
 **The pace is the sources'.** Twelve newcomers at 32 MB/s each would draw 64 MB/s from each partner. The leader adds up what each source would be asked for, and slows the newcomers to match. The rate comes from the [measured cost of a copy](copy-placement.md#write-locally-then-ship), at which it is about 5% of one core.
 
+**On real processes,** three nodes with 331 MB in 37 groups were doubled. 51 s later the fullest had 1.04 times the mean, and a scan gave the same checksum, with more processor time on the new nodes than on the old.
+An earlier run stopped at 1.59. Its 261 MB were in only eight groups, since its files had up to 48 MB, and files that are finished at the same moment share a group. A job's speed during a repair or a move has not been measured.
+
 ## What the groups cost
 
 Measured with 400 store nodes in one process and 6,800 groups, as processor time on a busy Zen 5 EPYC.
@@ -79,7 +82,8 @@ A node kept two sets of objects for its copies, at 112 bytes for each copy in ea
 
 ## The simulation
 
-Its groups now fill after 500 bytes, so they are sealed, reopened and balanced throughout.
+Its groups now fill after 500 bytes, so they are sealed, reopened and balanced throughout. 3,000 schedules with retention passed, from seed 31,000,000, with 11,374 moves for balance. Without retention one failed: [a move ended on stale reports](bugs/move-ended-on-stale-reports.md).
+After that fix 1,700 passed without retention, from the same seed, with 29,279 merges, 20,883 backups and 10,630 moves for balance. We wanted 10,000, and have not run them.
 
 One seed in 10,000 used to spoil every copy that stayed just as a move ended. Any change of the store gives a seed other faults, so a kind of schedule now lies in wait for that moment, about eight times in each.
 It found [one loss](bugs/writes-passed-over-the-one-node-with-its-disk.md) in an older rule.

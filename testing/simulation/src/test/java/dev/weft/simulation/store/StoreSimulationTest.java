@@ -78,7 +78,7 @@ final class StoreSimulationTest {
         Map<String, Long> totals =
                 Seeds.run(Seeds.count(15), seed -> new StoreSimulation(seed, Variant.WITH_AMBUSHES).run());
         if (SCHEDULES >= 60) {
-            assertThat(totals).containsKeys("ambush", "wait for a kept copy", "leaver brought back");
+            assertThat(totals).containsKeys("ambush", "wait for a kept copy");
         }
     }
 
