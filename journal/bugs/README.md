@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 536, 519 are fixed and 17 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 539, 522 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -189,6 +189,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Writes are out of reach if all their holders started without their disks one after another, and the disks are put back together](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | **open** |
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
 | LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
+| LOSS | [A move could end although a holder had found its copy bad since it reported](move-ended-on-stale-reports.md) |  | fixed |
+| LOSS | [A write could lie only on nodes without their disks, if every other node had once replaced a disk too](writes-passed-over-the-one-node-with-its-disk.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
@@ -556,6 +558,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [One `GROUP BY` with an aggregate whose state is large from the start ended every node](states-of-aggregates-ended-nodes.md) | G18 | fixed |
 | CRASH | [A task that was stopped while it sent its last pages kept their memory booked for good](stopped-task-kept-memory-booked.md) |  | fixed |
 | CRASH | [The losses of uncommitted iterations filled the leading gateway's heap](uncommitted-losses-filled-the-leader.md) | C17 | fixed |
+| CRASH | [A hungry planning filled the heap in one step](hungry-planning-filled-the-heap-in-one-step.md) |  | fixed |
 | HANG | [A few users together can hold every slot for scans or for large results](a-few-users-together-hold-up-the-rest.md) |  | **open** |
 | HANG | [One `GROUP BY` left G1's heap without a free region, and the node neither answered nor ended](heap-without-free-regions-hung-the-node.md) |  | fixed |
 | HANG | [`SELECT beta_cdf(1e30, 1e30, 0.5)` froze a whole node for 19 s](one-function-froze-the-node.md) | G9 | fixed |
