@@ -63,6 +63,7 @@ import dev.weft.sql.trino.plan.BarrierStatistics;
 import dev.weft.sql.trino.plan.EncodeResult;
 import dev.weft.sql.trino.plan.OneResult;
 import dev.weft.sql.trino.plan.Optimizers;
+import dev.weft.sql.trino.plan.PatternStatistics;
 import dev.weft.sql.trino.plan.RepeatableProperty;
 import dev.weft.sql.trino.plan.RestartableProcedures;
 import dev.weft.sql.trino.plan.StreamingPlanner;
@@ -284,6 +285,7 @@ final class TrinoModules {
         binder.bind(EncodeResult.class).in(Singleton.class);
         binder.bind(ViewBarriers.class).in(Singleton.class);
         binder.bind(ComposableStatsCalculator.class).in(Singleton.class);
+        binder.bind(PatternStatistics.class).in(Singleton.class);
         binder.bind(StatsCalculator.class).to(BarrierStatistics.class).in(Singleton.class);
         jaxrsBinder(binder).bind(RestrictedQueries.class);
         if (listenerSettings.passwords()) {

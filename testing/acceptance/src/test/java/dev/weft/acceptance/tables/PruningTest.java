@@ -96,6 +96,32 @@ final class PruningTest {
         assertThat(scan.rowsRead()).isEqualTo(scan.answer()).isEqualTo(363L);
     }
 
+    /** The table is too small for its scan to wait for the keys. */
+    @Test
+    void rowsThatAJoinWillDropGoNoFurtherThanTheirScan() {
+        sql.execute(
+                "CREATE TABLE items AS SELECT orderkey, nullif(CAST(partkey AS integer), 7) - 900 AS part, quantity FROM tpch.tiny.lineitem");
+        sql.execute("CREATE TABLE parts AS SELECT CAST(partkey AS integer) - 900 AS part, name FROM tpch.tiny.part");
+        String join = "SELECT count(*) FROM parts p JOIN items i ON p.part = i.part WHERE name LIKE '%green%'";
+
+        assertThat(sql.longValue(join))
+                .isEqualTo(
+                        sql.longValue(
+                                "SELECT count(*) FROM items WHERE contains((SELECT array_agg(part) FROM parts WHERE name LIKE '%green%'), part)"));
+        assertThat((String) sql.value("EXPLAIN ANALYZE " + join))
+                .containsPattern("Input: 60175 rows .*Filtered: 9\\d\\.");
+    }
+
+    @Test
+    void rowsAreNotGroupedBeforeAJoinThatKeepsFewOfThem() {
+        sql.execute("CREATE TABLE lines AS SELECT orderkey, quantity FROM tpch.tiny.lineitem");
+        sql.execute("CREATE TABLE chosen AS SELECT orderkey, orderstatus FROM tpch.tiny.orders WHERE custkey < 20");
+
+        assertThat((String) sql.value(
+                        "EXPLAIN SELECT orderstatus, sum(quantity) FROM lines JOIN chosen USING (orderkey) GROUP BY 1"))
+                .contains("PARTIAL, keys = [orderstatus]");
+    }
+
     @Test
     void rowGroupsAreSkippedByTheirBounds() {
         sql.execute(

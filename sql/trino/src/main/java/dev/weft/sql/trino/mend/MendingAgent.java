@@ -48,6 +48,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "FrameBounds",
             "FunctionMends",
             "HeapMends",
+            "JoinMends",
             "JsonMends",
             "JsonPathMends",
             "ListingMends",

@@ -1,13 +1,12 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.inject.Inject;
-import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.PlanNodeStatsEstimate;
 import io.trino.cost.StatsCalculator;
 import io.trino.sql.planner.plan.PlanNode;
 
 /** Lets the optimizer's estimates pass through a {@link BarrierNode} or a {@link SharedUse}, so that joins with a view are still ordered well. */
-public record BarrierStatistics(ComposableStatsCalculator trinos) implements StatsCalculator {
+public record BarrierStatistics(PatternStatistics others) implements StatsCalculator {
     @Inject
     public BarrierStatistics {}
 
@@ -18,6 +17,6 @@ public record BarrierStatistics(ComposableStatsCalculator trinos) implements Sta
         }
         return node instanceof BarrierNode barrier
                 ? context.statsProvider().getStats(barrier.source())
-                : trinos.calculateStats(node, context);
+                : others.calculateStats(node, context);
     }
 }
