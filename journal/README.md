@@ -57,6 +57,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
 | [Widening a column](widening-columns.md) | Only the changes of type that no stored byte notices |
 | [Answers from manifests](answers-from-manifests.md) | Counts and deletions that open no file, and limits that follow the cluster |
+| [The speed of ordinary queries](query-speed.md) | False alarms that slowed every loop, and rows that joins drop |
 | [Analysts beside training](analysts.md) | A quota of processor time, and queues |
 | [Shared answers](shared-answers.md) | How equal statements are computed once, and why no answer is stale |
 | [The short path](short-path.md) | What a lookup costs without a query |

@@ -19,7 +19,7 @@ Trino generates for a query. A checkpoint acts only after it has looked at the s
 ## What it costs
 
 At first every checkpoint read the thread's state. That made a filter over six million rows 15% dearer in processor time, and a `LIKE` 40%. So those in `HotLoops` are behind a call site that the compiler
-takes for empty. It is switched on for a minute when a turn has run for three seconds without passing another, or for a moment after its query has ended. With half a second, ordinary joins and sorts switched it on.
+takes for empty. It is switched on for a minute when a turn has run for three seconds without passing another, or for a second after its query has ended. With half a second, ordinary joins and sorts switched it on.
 
 These are seconds of processor time on one node with four threads, at b57673cf with and without the agent. The two ran in turn on eight quiet cores, three times each after four rounds of warming up.
 
