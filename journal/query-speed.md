@@ -10,7 +10,14 @@ These are seconds of processor time for all 22 queries, on three nodes of two co
 | Without false alarms | 332 | 139 | 119 | 13.4 | 17.5 |
 | And with the changes to joins | 321 | 141 | 121 | 11.5 | 13.4 |
 
-BENCH
+Then the first and the last ran in turn on a Zen 3 EPYC, with `weft bench everyday tpch --scale 2 --rounds 1`, which times the second pass after a start. Its host took processors away in the first two pairs, and more from the new build.
+
+| Seconds of wall time, and over DuckDB 1.5.6's | First pair | Second | Third |
+|---|--:|--:|--:|
+| cd8e06de | 30.1, 4.4 | 42.5, 6.1 | 28.6, 8.4 |
+| New | 35.5, 5.9 | 32.6, 5.6 | 17.5, 5.5 |
+
+**So the aim of 3.5 is not shown.** The old nodes switched the checkpoints on twelve times. The new ones did so once, in the run that also made the tables, and we did not keep the reason.
 
 ## False alarms
 
