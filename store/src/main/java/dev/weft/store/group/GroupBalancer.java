@@ -39,6 +39,9 @@ public final class GroupBalancer {
 
     private static final int MOVES_PER_NODE_MAX = 4;
 
+    /** Only a group so large that the mean load is less than this many of it may stay a stray, so such strays are few. */
+    private static final int LARGE_GROUPS_PER_NODE_MAX = 4;
+
     /** Nodes that differ by less than this share of the mean are left alone. */
     private static final double TOLERANCE = 0.08;
 
@@ -126,8 +129,16 @@ public final class GroupBalancer {
                                 without(ids(triple), from).size())
                         .thenComparingLong(triple -> meanLoad(without(ids(triple), from))))
                 .or(() -> lightest.stream()
-                        .filter(triple -> hasRoom(triple, group))
+                        .filter(triple -> hasRoom(triple, group) && !wouldOverload(triple, group))
                         .findFirst());
+    }
+
+    /** Whether a large group would make some node fuller than its holders are. No later move might be able to undo that. */
+    private boolean wouldOverload(List<Member> triple, CopyGroup group) {
+        long bytes = facts.bytes(group);
+        long loadMax = group.nodes().stream().mapToLong(this::load).reduce(mean, Math::max) + tolerance - bytes;
+        return bytes > mean / LARGE_GROUPS_PER_NODE_MAX
+                && without(ids(triple), group.nodes()).stream().anyMatch(node -> load(node) > loadMax);
     }
 
     /** Each move lowers the sum of the squares of the loads, so no group goes to and fro. */

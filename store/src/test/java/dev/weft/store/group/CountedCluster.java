@@ -1,5 +1,6 @@
 package dev.weft.store.group;
 
+import com.google.common.collect.Lists;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.store.disk.FilesByGroup.Amount;
@@ -74,6 +75,11 @@ final class CountedCluster implements Regrouping.Disks, GroupBalancer.Facts {
                         random.nextLong(2 * meanBytes));
             }
         }
+    }
+
+    /** Puts each node in one group of this size, whatever the plan says, as data formats 1 and 2 have it. */
+    void writeOnDisjointTriples(long bytes) {
+        Lists.partition(members(), TriplePlan.COPIES).forEach(triple -> write(triple, bytes));
     }
 
     /** Gives up the nodes that are down, and returns how many bytes each newcomer fetches. */

@@ -87,6 +87,17 @@ final class GroupBalancerTest {
         assertThat(cluster.triplesInUse()).isLessThanOrEqualTo(13);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6,0", "9,0", "24,0", "6,1", "24,2", "24,24"})
+    void aGroupAsLargeAsANodesShareIsNotFoldedOntoANodeThatHasItsShare(int nodes, int added) {
+        var cluster = new CountedCluster(nodes, 1, 0);
+        cluster.writeOnDisjointTriples(300 * GB);
+        cluster.grow(added);
+        cluster.balance();
+        assertThat(cluster.members())
+                .allSatisfy(member -> assertThat(cluster.bytesOn(member.id())).isLessThanOrEqualTo(300 * GB));
+    }
+
     private static void restartInTurn(CountedCluster cluster) {
         int restarted = 0;
         for (Member node : cluster.members()) {
