@@ -91,6 +91,18 @@ It found [one loss](bugs/writes-passed-over-the-one-node-with-its-disk.md) in an
 A file may rely on a kept copy only if each holder's was destroyed during a move. That used to count a holder that had no copy yet, and to last until the group was whole and at rest.
 Now a strike counts only if it hit a sound copy, and only until that holder has the file again or another move begins. The ledger looks after each transaction, and not only every few seconds, by when a finder may have joined.
 
+## Tried as an operator
+
+A folder of 19a2af73 was opened, given three racks, loaded and doubled to six real nodes, beside appends and reads whose sums were computed elsewhere. While groups moved, the leader was killed, and other nodes were paused, wiped, drained and killed.
+No answer was wrong, and the moves came to rest at 1.00 times the mean. A disk with 74 MB of room was given 60.
+
+Odd clusters with counted bytes all came to rest too, but showed three things.
+
+- **An upgrade could double a node's bytes.** The search may break up an old group's triple, as it always does on six nodes. The group was then a stray, and went to the lightest triple however large it was: an even cluster ended at 2.0 times the mean.
+  A stray above a quarter of the mean now stays where it is, rather than make any node fuller than its holders. Those clusters stay at 1.0, and copy nothing.
+- **Racks that are named in a rolling restart** first make one node a rack of its own, which is owed a copy of everything. On 24 nodes that copied 5.7 times all their bytes, against 0.16 times if all are named at once. The warning of `weft status` now says how to do it.
+- **Small disks hold their partners back.** If a third of 24 added nodes have little room, the fullest of the 48 stays at up to 2.0 times the mean, since every node has three seats whatever its disk.
+
 ## Not done
 
 - A group is never split, so one from data format 1 or 2 is repaired by one node, and is usually too large to move for balance. Groups are never joined either: they empty, or are filled again.

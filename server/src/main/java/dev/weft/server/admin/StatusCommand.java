@@ -127,7 +127,7 @@ public final class StatusCommand implements Callable<Integer> {
         return unnamed < MACHINES_IN_A_LARGE_CLUSTER
                 ? Optional.empty()
                 : Optional.of(
-                        "Warning: %d machines name no rack, so all copies of a file may lie in one. Start each node with its --rack."
+                        "Warning: %d machines name no rack, so all copies of a file may lie in one. Stop all nodes, then start each with its --rack: one that is alone in a rack gets a copy of everything."
                                 .formatted(unnamed));
     }
 
