@@ -60,3 +60,9 @@ Each figure is a ratio to the same rows loaded at once. *Growing* is the table a
   Joined loose files with a row group for each range of buckets should cut most of the bytes. That is not tried.
 - We wanted all bytes within five times too. The last column also holds the updates' copies, the footers of tiny files, and any step that lost to an update. We did not separate those.
 - 5,120 files of 40 columns in format 2 became 256 within 15 s of the node's start, with a heap of 512 MB. After 60 more appends, `optimize` took 16 s.
+
+## Tried against a model
+
+Four clients with exact models of their own rows appended, changed and read through three gateways, while files merged, columns changed and each gateway was killed. No answer was wrong.
+Random schedules of commits in one process found one fault in some 800 changes. If a rival deleted all of a merged file, and undid only that file's next merge, a `MERGE` that had read those rows and only inserted saw no conflict.
+`RivalChanges` looked for the returned files among those that the statement had seen, and now looks among those that each undone merge had. Then 1,110 changes showed no conflict missed, and none without a rival.

@@ -27,6 +27,7 @@ record RivalChanges(Store store, ManifestTree manifests, Predicate<ManifestEntry
         }
         Set<FileRef> swappedBack = new HashSet<>();
         Set<FileRef> returned = new HashSet<>();
+        Set<FileRef> withdrawn = new HashSet<>();
         Predicate<ManifestEntry> compared = scanned.and(entry -> !swappedBack.contains(entry.ref()));
         List<Subtree> from = seen.current().roots();
         for (Entry record : merges) {
@@ -42,24 +43,28 @@ record RivalChanges(Store store, ManifestTree manifests, Predicate<ManifestEntry
                     swappedBack.addAll(step.inputs());
                     swappedBack.addAll(step.outputs());
                     returned.addAll(step.inputs());
+                    withdrawn.addAll(step.outputs());
                 } else {
                     step.inputs().forEach(returned::remove);
                 }
             }
         }
-        return differ(from, now.current().roots(), compared) || (!returned.isEmpty() && lacksAny(seen, now, returned));
+        returned.removeAll(withdrawn);
+        return differ(from, now.current().roots(), compared) || lacksAny(merges, now, returned);
     }
 
     private boolean differ(List<Subtree> earlier, List<Subtree> later, Predicate<ManifestEntry> filter) {
         return !TreeDifference.between(manifests, earlier, later, filter).isEmpty();
     }
 
-    /** Whether one of these files that the statement read is gone. */
-    private boolean lacksAny(Table seen, Table now, Set<FileRef> files) {
-        Predicate<ManifestEntry> among = scanned.and(entry -> entry.ref().manifest() || files.contains(entry.ref()));
-        return TreeDifference.between(
-                                manifests, seen.current().roots(), now.current().roots(), among)
-                        .removed()
-                > 0;
+    /** Whether one of these inputs of undone merges is gone. The statement may have read its rows in the files that it was made of. */
+    private boolean lacksAny(List<Entry> merges, Table now, Set<FileRef> inputs) {
+        Predicate<ManifestEntry> among = scanned.and(entry -> entry.ref().manifest() || inputs.contains(entry.ref()));
+        List<Subtree> roots = now.current().roots();
+        return merges.stream()
+                .map(record -> record.as(RecentMerge.class))
+                .filter(merge -> !merge.undone().isEmpty())
+                .map(merge -> TreeDifference.between(manifests, merge.before(), roots, among))
+                .anyMatch(difference -> difference.removed() > 0);
     }
 }

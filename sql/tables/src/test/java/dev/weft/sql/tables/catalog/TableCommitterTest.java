@@ -159,6 +159,19 @@ final class TableCommitterTest {
     }
 
     @Test
+    void norDoTwoMergesOfWhichItHasUndoneOnlyTheSecond() {
+        change(table(), 2, List.of());
+        Table seen = table();
+        join(seen, List.of(List.of(0L, 1L)));
+        insert();
+        Table between = table();
+        join(between, List.of(List.of(2L, 3L)));
+        change(between, TableOperation.CHANGE, 0, List.of(2L), TupleDomain.all());
+
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
+    }
+
+    @Test
     void lostFilesAreWrittenOffUnreadWithTheHistory() {
         change(table(), 3, List.of());
         FileRef manifest = table().current().roots().getFirst().ref();
