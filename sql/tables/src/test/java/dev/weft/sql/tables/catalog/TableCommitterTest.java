@@ -160,13 +160,12 @@ final class TableCommitterTest {
 
     @Test
     void norDoTwoMergesOfWhichItHasUndoneOnlyTheSecond() {
-        change(table(), 2, List.of());
+        change(table(), 3, List.of());
         Table seen = table();
         join(seen, List.of(List.of(0L, 1L)));
-        insert();
         Table between = table();
         join(between, List.of(List.of(2L, 3L)));
-        change(between, TableOperation.CHANGE, 0, List.of(2L), TupleDomain.all());
+        change(between, TableOperation.CHANGE, 0, List.of(3L), TupleDomain.all());
 
         assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
     }
