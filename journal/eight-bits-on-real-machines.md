@@ -71,3 +71,7 @@ They were Zen 4. `weft bench analysts --train --width 3072 --scale 0.3` measured
 
 In the first, iterations were at full speed again, but 55 of them were repeats: the job had waited 4 s for a commit, and then gone back half a minute. It now [waits longer while the commit moves](leaving-and-joining.md#who-decides).
 The third row has that change but does not show it, since that job happened to commit every 8 s. Only `JobStateMachineTest` does.
+
+## Repair and balancing beside a job
+
+Copying costs next to nothing between the processes of one machine. Does a job keep 90% of its speed over real links, while 24 nodes repair a lost disk, and while they are doubled? The same 24 machines answer that, with two nodes on each.
