@@ -13,8 +13,8 @@ import java.util.TreeMap;
  * fetches, and the same for what is fetched from it, so that many newcomers cannot overrun the few nodes that they read from.
  */
 final class RepairPace {
-    /** Sending or receiving this much takes about a twentieth of one core, and a quarter of a link of 1 Gbit/s. */
-    private static final long BYTES_PER_SECOND_MIN = 32 << 20;
+    /** Sending or receiving this much takes up to a tenth of one core, where links are costly. */
+    private static final long BYTES_PER_SECOND_MIN = 16 << 20;
 
     private static final long BYTES_PER_SECOND_AND_CORE = 8 << 20;
 

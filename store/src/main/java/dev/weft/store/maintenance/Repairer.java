@@ -39,7 +39,7 @@ public final class Repairer {
     private static final int NEW_LOSSES_MAX = 200;
 
     /** A piece counts as at least this many bytes, since even a small file costs a call and two syncs. */
-    private static final int PIECE_BYTES_MIN = 32 << 10;
+    private static final int PIECE_BYTES_MIN = 16 << 10;
 
     /** How far the fetching may run ahead of its pace before it waits. */
     private static final Duration LEAD_MAX = Duration.ofMillis(100);
