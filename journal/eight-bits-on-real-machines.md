@@ -72,6 +72,12 @@ They were Zen 4. `weft bench analysts --train --width 3072 --scale 0.3` measured
 In the first, iterations were at full speed again, but 55 of them were repeats: the job had waited 4 s for a commit, and then gone back half a minute. It now [waits longer while the commit moves](leaving-and-joining.md#who-decides).
 The third row has that change but does not show it, since that job happened to commit every 8 s. Only `JobStateMachineTest` does.
 
+**A kill every five minutes left 91%, and the target is 95%.** Those nodes trained eleven layers of 4,096 at batch 8,192 for 564 iterations: in 1,201 s quietly, and in 1,325 s with four kills. The fingerprints were equal.
+Each new attempt opened within 0.3 s, and each worker, started again after 20 s, was back within 40 s of its kill. From one kill to the next the job gained 130 to 132 versions, where the quiet run gained 141, which is 93%.
+The first kill cost more, since commits were then 54 s apart and not 14. A twelfth of the nodes for 38 s explains 1%.
+
+Our first healthy hour never ran. We began it before the benchmark above had ended, so it deleted that one's appends, reported the gap as wrong answers, and stopped. We noticed an hour later.
+
 ## Repair and balancing beside a job
 
 Copying costs next to nothing between the processes of one machine. Does a job keep 90% of its speed over real links, while 24 nodes repair a lost disk, and while they are doubled? The same 24 machines answer that, with two nodes on each.
