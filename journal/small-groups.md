@@ -61,7 +61,7 @@ After 24 nodes are doubled the fullest has 1.05 to 1.06 times the mean, for 0.98
 
 **A new disk is not the newcomer of choice any more.** Alone it would take 2.5 hours over 300 GB. The groups go to twelve nodes, and the balancer brings them back to the new disk afterwards. That copies them twice, but the second time nothing is missing.
 
-**The pace is the sources'.** Twelve newcomers at 32 MB/s each would draw 64 MB/s from each partner. The leader adds up what each source would be asked for, and slows the newcomers to match. The rate comes from the [measured cost of a copy](copy-placement.md#write-locally-then-ship), at which it is about 5% of one core.
+**The pace is the sources'.** Twelve newcomers at 32 MB/s each would draw 64 MB/s from each partner. The leader adds up what each source would be asked for, and slows the newcomers to match. The first floor, 32 MB/s, came from the [cost of a copy on one machine](copy-placement.md#write-locally-then-ship), about 5% of one core. [Real links cost more](eight-bits-on-real-machines.md#repair-and-balancing-beside-a-job), so it is now 16.
 
 **On real processes,** three nodes with 331 MB in 37 groups were doubled. 51 s later the fullest had 1.04 times the mean, and a scan gave the same checksum, with more processor time on the new nodes than on the old.
 An earlier run stopped at 1.59. Its 261 MB were in only eight groups, since its files had up to 48 MB, and files that are finished at the same moment share a group. A job's speed during a repair or a move has not been measured.
