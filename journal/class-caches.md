@@ -6,13 +6,16 @@
 
 - A list fits any JDK and any processor, and a stale one costs only time. So the build makes it once, by a short run of one node, and it ships. No machine has to run a node in order to make its cache.
 - The cache is made by a JVM without agents, and holds no profiles or machine code.
-- It covers only the libraries, which come first on the class path. So it outlives a rebuild, which would otherwise take half a minute longer. Our own classes are about a tenth of all.
+- It covers only the libraries, which come first on the class path. So the lists outlive a rebuild. Our own classes are about a tenth of all.
 
 **The agents.** Classes that are linked ahead of time are loaded before any agent runs. Trino's wrong answers would come back without a word. So a node's cache is not linked. The JVM then shows each class to the agents, and takes the cached
 one only if they leave it alone. One agent used to add its jar to the boot class path from its manifest, which turns off the cache for all libraries. The launcher now names it there.
 
-**Safety.** The caches lie in the user's own folder, so the installation may be read-only. A name holds a checksum of the JDK, the jars' sizes and times, the list and the flags. One process at a time makes a cache, and renames it into place.
+**Safety.** The caches lie in the user's own folder, so the installation may be read-only. A name holds a checksum of the JDK, the jars' paths, sizes and times, the list and the flags. One process at a time makes a cache, and renames it into place.
 The JVM checks its CRC, and starts without it if that fails. A damaged cache is not made again until it is deleted.
+
+**Installations cannot share a cache.** At first the name left out the installation's path, since the JVM accepts a cache for equal jars in another folder. But it then opens the jars at their old paths.
+Once the copy that had made the cache was deleted, running nodes of another copy failed queries with `error in finding JAR file`, and no node started. So each build now makes its own caches.
 
 **Measured** on a Zen 5 EPYC with a load of 70 to 90 on 32 cores, so we went by processor time. Single runs.
 

@@ -9,12 +9,13 @@ preempt_jar=$(echo "$WEFT_HOME"/lib/weft/weft-sql-preempt-*.jar)
 
 # Sets cache to the file for this list of classes, these flags, this JDK and these libraries, in the order that the JVM finds
 # them. It fails where no cache can be kept. A cache holds code, so its folder must be the user's own.
+# No two installations share one: the JVM opens the jars where they were when it was made, and those may be gone.
 name_cache() {
     local kind=$1 key
     [ -r "$WEFT_HOME/lib/classes/$kind" ] && (umask 077 && mkdir -p "$cache_folder") 2>/dev/null && [ -O "$cache_folder" ] || return 1
     key=$({
-        echo "${*//"$WEFT_HOME"/}" && cat "$JAVA_HOME/release" "$WEFT_HOME/lib/classes/$kind" &&
-            find "$JAVA_HOME/lib/modules" "$preempt_jar" "$WEFT_HOME/lib/third-party" -type f -printf '%f %s %T@\n'
+        echo "$*" && cat "$JAVA_HOME/release" "$WEFT_HOME/lib/classes/$kind" &&
+            find "$JAVA_HOME/lib/modules" "$preempt_jar" "$WEFT_HOME/lib/third-party" -type f -printf '%p %s %T@\n'
     } 2>/dev/null | cksum) || return 1
     cache=$cache_folder/$kind-${key// /-}.jsa
 }

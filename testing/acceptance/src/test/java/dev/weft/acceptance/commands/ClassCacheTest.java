@@ -41,9 +41,27 @@ final class ClassCacheTest {
         }
     }
 
+    /** The JVM opens the jars where they were when the cache was made, and that installation may be deleted at any time. */
+    @Test
+    void aCopyOfTheInstallationMakesItsOwnCache() throws IOException {
+        Path original = Distribution.launcher().toRealPath().getParent().getParent();
+        Path copy = home.resolve("copy");
+        Command.run("cp", "-a", original.toString(), copy.toString()).orThrow();
+        runUntilThereAreCaches(copy, 1);
+        runUntilThereAreCaches(original, 2);
+    }
+
     @Test
     void aCommandNeedsNoPlaceForACache() {
         assertAnswers(Path.of("/dev/null"));
+    }
+
+    private void runUntilThereAreCaches(Path installation, int count) {
+        List<String> words = List.of(installation.resolve("bin/weft").toString(), "--version");
+        Await.until(installation + " has a cache", () -> {
+            Command.run(words, Map.of("XDG_CACHE_HOME", home.toString())).orThrow();
+            return caches().size() == count;
+        });
     }
 
     private List<File> caches() {
