@@ -45,3 +45,10 @@ Shares of the gateway's samples were steadier than times. The scan had 48% at fi
 - That a kept plan would leave little. It left the web framework and the making of two sessions, which were 45% of the samples.
 - That some one thing would then stand out. What is left is flat: Jetty, the catalog's read index over three nodes, the record for the list of queries (6%), the audit line, and hops between threads.
   All of it runs once for each statement, so on a node of two cores it stays in profiled code for the first 40,000. The usual thresholds gained about a quarter with eight clients and nothing with one, and were not taken, since [they cost memory](bugs/resident-memory-creeps-through-a-night.md).
+
+## What trying it found
+
+About 3,000 random lookups over 19 types were compared with ordinary queries. `id = 1 AND n IS DISTINCT FROM BIGINT '1'` found no rows if `n` was an `INTEGER`, and neither did `n <> DOUBLE 'NaN'`.
+Trino's `DomainTranslator` takes a cast off a column wrongly in those cases. A query's optimizer removes such casts first, but a kept plan is not optimized. `ExpressionMends.rangeOfWidenedColumn` mends the translator, for both paths.
+
+No answer of either shortcut was stale after changes to tables, views, models, tags, roles or passwords, nor in 1,300 reads while gateways were paused in turn.

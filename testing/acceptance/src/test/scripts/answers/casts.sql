@@ -82,3 +82,28 @@ SELECT CAST(CAST(exact AS real) AS bigint) AS nearest FROM (VALUES -16777217.000
 > 16777216
 > 16777218
 > 16777218
+
+-- A constant that is not finite is not rounded to the type of a column.
+CREATE TABLE endless AS SELECT * FROM (VALUES (1, REAL '1'), (2, REAL 'Infinity'), (3, REAL '-Infinity')) x(id, size);
+> changed: 3
+SELECT id FROM endless WHERE size IN (infinity(), 1e0) ORDER BY id;
+> id
+> 1
+> 2
+SELECT id FROM endless WHERE size NOT IN (-infinity(), 1e0);
+> id
+> 2
+SELECT id FROM endless WHERE id NOT IN (nan(), 1e0) ORDER BY id;
+> id
+> 2
+> 3
+
+-- Nor is the key of a join.
+CREATE TABLE ends AS SELECT * FROM (VALUES infinity(), -infinity()) x(wide);
+> changed: 2
+INSERT INTO endless SELECT id, id FROM UNNEST(sequence(4, 10000)) x(id);
+> changed: 9997
+SELECT id FROM endless JOIN ends ON size = wide ORDER BY id;
+> id
+> 2
+> 3

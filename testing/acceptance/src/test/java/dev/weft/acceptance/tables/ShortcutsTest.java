@@ -160,6 +160,20 @@ class ShortcutsTest {
     }
 
     @Test
+    void valuesOfWiderTypesThanTheirColumnsLoseNoRows() {
+        writer.execute("CREATE TABLE narrow (id integer, whole integer, fraction real)");
+        writer.execute("INSERT INTO narrow VALUES (1, 1, 1), (2, 2, REAL '-Infinity'), (3, NULL, NULL)");
+        SoftAssertions.assertSoftly(softly -> {
+            for (String condition : List.of("whole IS DISTINCT FROM $", "whole <> $", "fraction = $")) {
+                compare(
+                        softly,
+                        "SELECT id FROM narrow WHERE id IN (1, 2, 3) AND %s ORDER BY id".formatted(condition),
+                        List.of("BIGINT '1'", "1.0", "DOUBLE 'NaN'", "DOUBLE '-Infinity'"));
+            }
+        });
+    }
+
+    @Test
     void aPreparedLookupKeepsItsPlanUnderAnyName() {
         String byId = URLEncoder.encode("SELECT name FROM items WHERE id = ?", StandardCharsets.UTF_8);
         direct.with("Prepared-Statement", "s1=" + byId).run("EXECUTE s1 USING BIGINT '1'");

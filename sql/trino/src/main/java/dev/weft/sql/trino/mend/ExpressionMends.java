@@ -14,9 +14,11 @@ import io.trino.operator.scalar.TryCastFunction;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.expression.Variable;
 import io.trino.spi.function.OperatorType;
+import io.trino.spi.predicate.NullableValue;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.CharType;
 import io.trino.spi.type.MapType;
+import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampType;
@@ -312,6 +314,44 @@ public final class ExpressionMends {
             Expression comparison)
             throws Throwable {
         return orders(comparison) ? Optional.empty() : original.invoke(translator, parts, type, negated, comparison);
+    }
+
+    /** The constant is rounded to the column's type, which fails for one that is not finite. And two cases of {@code IDENTICAL} are swapped. */
+    @Fault(
+            is =
+                    "A column that is compared with a constant of a wider type loses rows, if that is NaN or infinite, or in `IS DISTINCT FROM`",
+            cure = "Such a comparison narrows no scan",
+            test = "casts, and `ShortcutsTest`")
+    @Mend("sql/planner/DomainTranslator$Visitor.coerceComparisonWithRounding")
+    public static Object rangeOfWidenedColumn(
+            MethodHandle original,
+            Object translator,
+            Type type,
+            Expression column,
+            NullableValue constant,
+            ComparisonOperator operator)
+            throws Throwable {
+        boolean finite = switch (constant.getValue()) {
+            case Double number -> Double.isFinite(number);
+            case Long bits
+            when constant.getType() instanceof RealType -> Float.isFinite(Float.intBitsToFloat(bits.intValue()));
+            case null, default -> true;
+        };
+        return finite && operator != ComparisonOperator.IDENTICAL
+                ? original.invoke(translator, type, column, constant, operator)
+                : Optional.empty();
+    }
+
+    /** A join's keys are rounded down to the type of the column that they filter, as if that had no infinities. */
+    @Fault(
+            is = "A join of a `REAL` with a `DOUBLE` loses the infinite keys",
+            cure = "They stay infinite",
+            test = "casts")
+    @Mend("type/DoubleOperators.saturatedFloorCastToReal")
+    public static long floorAsReal(MethodHandle original, double value) throws Throwable {
+        return value == Double.POSITIVE_INFINITY || value < -Float.MAX_VALUE
+                ? Float.floatToIntBits(value < 0 ? Float.NEGATIVE_INFINITY : Float.POSITIVE_INFINITY)
+                : (long) original.invokeExact(value);
     }
 
     /** The rule looks neither at what the lambda extracts from, nor at the type of the elements. It is switched off. */
