@@ -21,16 +21,20 @@ import okhttp3.Protocol;
 import okhttp3.Request;
 import okhttp3.Response;
 
-/** A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}. */
-public record Gateway(String name, URI url, Optional<Login> login) {
+/**
+ * A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}.
+ *
+ * @param sharesResults whether queries have a client's defaults. Otherwise each is computed anew, and so reads its files
+ */
+public record Gateway(String name, URI url, Optional<Login> login, boolean sharesResults) {
     /** The time limit for connecting. Left alone, the driver tries a dead or frozen gateway for two minutes. */
     private static final Duration CONNECTING = Duration.ofSeconds(8);
 
     private static final int PROBE_SECONDS = 5;
 
     /**
-     * The setting for half of the statements. Ours are so small that a gateway would otherwise run them alone, out of
-     * most faults' way.
+     * The setting for half of the statements that share no results. Ours are so small that a gateway would otherwise run
+     * them alone, out of most faults' way.
      */
     private static final String ON_ALL_NODES = "&sessionProperties=small_queries_on_gateway:false";
 
@@ -46,16 +50,24 @@ public record Gateway(String name, URI url, Optional<Login> login) {
             .addNetworkInterceptor(Gateway::probing)
             .build();
 
+    public Gateway(String name, URI url, Optional<Login> login) {
+        this(name, url, login, false);
+    }
+
     public Gateway as(String user, String password) {
-        return new Gateway(name, url, login.map(own -> new Login(user, password, own.certificate())));
+        return new Gateway(name, url, login.map(own -> new Login(user, password, own.certificate())), sharesResults);
+    }
+
+    public Gateway sharing() {
+        return new Gateway(name, url, login, true);
     }
 
     public List<List<String>> query(String text) {
         String jdbcUrl = "jdbc:trino://%s/weft/main?timeout=%ds".formatted(url.getAuthority(), CONNECTING.toSeconds())
                 + login.map(own -> "&SSL=true&SSLTrustStorePath=" + own.certificate() + "&password=" + own.password())
                         .orElse("")
-                + (ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : "");
-        try (Sql sql = Sql.connect(jdbcUrl, user())) {
+                + (!sharesResults && ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : "");
+        try (Sql sql = sharesResults ? Sql.connectSharing(jdbcUrl, user()) : Sql.connect(jdbcUrl, user())) {
             return sql.rows(text).stream()
                     .map(row -> row.stream().map(Gateway::text).toList())
                     .toList();
@@ -119,7 +131,8 @@ public record Gateway(String name, URI url, Optional<Login> login) {
         }
     }
 
+    /** Where any name will do, those who share results take nothing from the others' quota of lookups. */
     private String user() {
-        return login.map(Login::user).orElse(System.getProperty("user.name"));
+        return login.map(Login::user).orElse(sharesResults ? "dashboard" : System.getProperty("user.name"));
     }
 }

@@ -93,8 +93,9 @@ final class Guests {
     }
 
     private boolean isRefused(Gateway gateway, int guest) {
-        return Refusal.of(visit(gateway, guest, Call.NO_ARGUMENT, "SELECT count(*) FROM " + book.name()))
-                .isPresent();
+        String read = "SELECT sum(signature) FROM " + book.name();
+        visit(gateway.sharing(), guest, Call.NO_ARGUMENT, read);
+        return Refusal.of(visit(gateway, guest, Call.NO_ARGUMENT, read)).isPresent();
     }
 
     private void sign(Gateway gateway, int guest) {

@@ -106,6 +106,20 @@ final class HotKeys {
         return new Statement(Ask.MARKS, table, key, "SELECT key, marks FROM %s WHERE key = %d".formatted(table, key));
     }
 
+    Statement lookupOfLatest() {
+        return lookup(lastMark.get());
+    }
+
+    /** Its window keeps it off the short path, so a gateway can answer it only by a query or with a shared result. */
+    Statement reportOnLatest() {
+        long key = Rows.keyOf(lastMark.get());
+        return new Statement(
+                Ask.MARKS,
+                table,
+                key,
+                "SELECT key, marks, count(*) OVER () FROM %s WHERE key = %d".formatted(table, key));
+    }
+
     Statement everything() {
         return new Statement(Ask.MARKS, table, Call.NO_ARGUMENT, "SELECT key, marks FROM " + table);
     }

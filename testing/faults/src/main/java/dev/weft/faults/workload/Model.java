@@ -123,13 +123,27 @@ record Model(Table source, int round, Shape shape) {
     }
 
     Statement predict(long version) {
+        return predict(source, version);
+    }
+
+    /** Every table begins with the same rows, so the answer does not depend on which is given. */
+    Statement predict(Table input, long version) {
         return new Statement(Ask.PREDICT, name(), version, """
                 SELECT model_version, 'predictions', count(*), to_hex(checksum(ROW(id, probabilities))) \
                 FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal%s FROM %s WHERE id < 50)%s)) GROUP BY 1""".formatted(
-                        name(),
-                        shape.design().keys(),
-                        source.name(),
-                        version == Call.NO_ARGUMENT ? "" : ", version => " + version));
+                        name(), shape.design().keys(), input.name(), versionArgument(version)));
+    }
+
+    /** Is plain enough for the short path. */
+    Statement predictOne(Table input, long version) {
+        return new Statement(Ask.PREDICT, name(), version, """
+                SELECT model_version, 'first prediction', id, probabilities \
+                FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal%s FROM %s WHERE id = 1)%s))""".formatted(
+                        name(), shape.design().keys(), input.name(), versionArgument(version)));
+    }
+
+    private static String versionArgument(long version) {
+        return version == Call.NO_ARGUMENT ? "" : ", version => " + version;
     }
 
     Statement versions() {

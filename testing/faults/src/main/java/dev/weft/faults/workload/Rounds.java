@@ -65,6 +65,7 @@ final class Rounds {
                 Stream.of(
                                 reference.blocks(version),
                                 reference.predict(version),
+                                reference.predictOne(reference.source(), version),
                                 reference.block(version),
                                 Exports.overHttp(reference, version))
                         .forEach(reader::demand);

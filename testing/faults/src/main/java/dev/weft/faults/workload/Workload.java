@@ -107,6 +107,20 @@ public final class Workload {
         }
         hotKeys.start(() -> rounds.current().block(Call.NO_ARGUMENT));
         nightShift.start();
+        Dashboards.start(crew, this::dashboard);
+    }
+
+    /**
+     * Each thing is read in a way that fits the short path, or in one whose result is shared. The archive never changes, so only a
+     * commit of the model can end a shared prediction.
+     */
+    private List<Statement> dashboard() {
+        return List.of(
+                hotKeys.lookupOfLatest(),
+                hotKeys.reportOnLatest(),
+                rounds.current().predictOne(archive, Call.NO_ARGUMENT),
+                rounds.current().predict(archive, Call.NO_ARGUMENT),
+                ledger.batchesAbove((lastBatch.get() / RECENT_BATCHES - 1) * RECENT_BATCHES));
     }
 
     private Statement anyReadOfATable() {
