@@ -34,9 +34,9 @@ public final class SteadyLoad implements AutoCloseable {
         outcomes.addAll(crowd.run(perSecond, seconds, false).outcomes());
     }
 
-    /** The table of the versions of the table to which the analysts append. */
-    public String appendedVersions() {
-        return shop.ordersTable("$versions");
+    /** The name of the table to which the analysts append, with a suffix such as {@code $versions}. */
+    public String appendedTable(String suffix) {
+        return shop.ordersTable(suffix);
     }
 
     public long wrongAnswers() {

@@ -7,6 +7,7 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import dev.weft.store.FileRef;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -46,7 +48,6 @@ public final class Night implements Callable<Integer> {
     private static final int CLIENTS = 300;
     private static final double SHOP_SCALE = 0.05;
     private static final int TABLE_COPIES = 3;
-    private static final int DISK_BLOCK_BYTES = 4096;
 
     /** History keeps a row as it was appended, and as each merge wrote it. */
     private static final int WRITES_MAX = 5;
@@ -104,6 +105,7 @@ public final class Night implements Callable<Integer> {
     private final Map<String, Object> figures = new LinkedHashMap<>();
     private final List<String> broken = new CopyOnWriteArrayList<>();
     private final Gauges gauges = new Gauges();
+    private final VersionFiles versionFiles = new VersionFiles();
     private final Map<Long, Long> thirdCopyMillisByVersion = new TreeMap<>();
     private final List<Long> comparedVersions = new ArrayList<>();
     private volatile Bits lastSeen;
@@ -215,6 +217,7 @@ public final class Night implements Callable<Integer> {
                             thirdCopyMillisByVersion.put(Long.valueOf(copy.group(1)), Long.valueOf(copy.group(2))));
             DiskUse disk = DiskUse.of(node.dir());
             allDisks = allDisks.plus(disk);
+            versionFiles.lookAt(node.dir());
             print(
                     "%s: %d MB resident, %d threads, %d open files, %d MB on disk",
                     node,
@@ -247,13 +250,17 @@ public final class Night implements Callable<Integer> {
         try (Sql sql = cluster.connect()) {
             sql.execute("INSERT INTO freight_shipments SELECT * FROM %s LIMIT 1000"
                     .formatted(freight.generated("shipments")));
-            String bytes = "SELECT %d * max(bytes) + %d * count(*) FROM "
-                    .formatted(WRITES_MAX, BLOCKS_PER_VERSION * DISK_BLOCK_BYTES);
-            gauges.add(
-                    "appended_tables_kilobytes",
-                    (sql.longValue(bytes + load.appendedVersions())
-                                    + sql.longValue(bytes + "\"freight_shipments$versions\""))
-                            / 1000);
+            long bytesMax = 0;
+            for (UnaryOperator<String> table :
+                    List.<UnaryOperator<String>>of(load::appendedTable, "\"freight_shipments%s\""::formatted)) {
+                sql.column("SELECT file FROM " + table.apply("$files"))
+                        .forEach(file -> versionFiles.add(FileRef.parse((String) file)));
+                bytesMax += sql.longValue("SELECT %d * max(bytes) + %d * count(*) FROM %s"
+                        .formatted(
+                                WRITES_MAX, BLOCKS_PER_VERSION * VersionFiles.BLOCK_BYTES, table.apply("$versions")));
+            }
+            gauges.add("appended_tables_kilobytes", versionFiles.kilobytes());
+            gauges.add("appended_tables_kilobytes_max", bytesMax / 1000);
             lastSeen = Bits.latest(sql);
             gauges.add("version", lastSeen.version());
         } catch (Sql.Failure e) {
@@ -288,14 +295,17 @@ public final class Night implements Callable<Integer> {
     }
 
     /**
-     * Appends explain their rows and their versions, and statements their lines in the audit log. The catalog's log grows until it
+     * Appends explain the files of their versions, up to what those should take, and statements their lines in the audit log.
+     * The catalog's log grows until it
      * is cut, so it counts by how much higher it gets in the second half of the night than in the first. That can understate its
      * growth by half, so it must also be cut in time.
      */
     private void judgeDisks(int gateways, double minutesApart) {
         double diskRate =
                 (gauges.growth("beside_logs_kilobytes") + gauges.riseOfPeak("catalog_kilobytes")) / minutesApart;
-        double appendRate = TABLE_COPIES * gauges.growth("appended_tables_kilobytes") / minutesApart;
+        double appendRate = TABLE_COPIES
+                * Math.min(gauges.growth("appended_tables_kilobytes"), gauges.growth("appended_tables_kilobytes_max"))
+                / minutesApart;
         judge(
                 diskRate - appendRate <= KILOBYTES_A_MINUTE_MAX,
                 "beside the audit log, the disks grew by %.0f kB a minute, of which appends explain %.0f",
