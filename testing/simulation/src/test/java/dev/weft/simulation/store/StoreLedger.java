@@ -97,14 +97,15 @@ final class StoreLedger {
     }
 
     /**
-     * A strike excuses nothing once its holder has the file again. Nor does it once a later move has begun while some holder
-     * had the file, since that move must have the copies checked anew.
+     * A strike excuses nothing once its holder has the file again, or all of its present holders have. Nor does it once a later
+     * move has begun while some holder had the file, since that move must have the copies checked anew.
      */
     void forgetSpentStrikes() {
         struckDuringAMove.cellSet().removeIf(strike -> {
             FileRef file = strike.getRowKey();
             List<Node> safe = safeCopies(file);
             return safe.stream().anyMatch(node -> node.member.id().equals(strike.getColumnKey()))
+                    || safe.size() == holders(file).size()
                     || (!safe.isEmpty()
                             && holders(file).stream().anyMatch(CopyGroup.Holder::leaving)
                             && lastChangeOfGroup(file) != strike.getValue());
