@@ -39,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
         environment = new HashMap<>(builder.environment);
         // What is dropped or deleted goes at once, unless a test asks otherwise. A kept file would hide that it was
         // collected too soon.
-        environment.put("WEFT_RETENTION", "0s");
+        environment.putIfAbsent("WEFT_RETENTION", "0s");
         // Where the files lie on a mount, the nodes' notes of that must not pile up in the user's home.
         environment.put("XDG_STATE_HOME", dir.resolve("state").toString());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));

@@ -65,11 +65,11 @@ final class BackupTest {
 
             try (Sql after = fresh.connect()) {
                 after.execute("USE backed_up");
-                long first = after.longValue("SELECT count(*) FROM first");
+                long first = after.column("SELECT n FROM first").size();
                 assertThat(first)
                         .isGreaterThanOrEqualTo(confirmed)
                         .isEqualTo(after.longValue("SELECT max(n) FROM first"));
-                assertThat(after.longValue("SELECT count(*) FROM second"))
+                assertThat((long) after.column("SELECT n FROM second").size())
                         .as("of the same moment")
                         .isBetween(first - 1, first);
                 QUERIES.forEach(query -> assertThat(after.rows(query)).as(query).isEqualTo(before.rows(query)));

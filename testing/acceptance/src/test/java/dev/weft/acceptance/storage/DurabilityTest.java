@@ -33,7 +33,8 @@ final class DurabilityTest {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.start(4);
+        // The retention of users, so that the pages and files of history must outlast these faults too.
+        cluster = LocalCluster.of(4).options("--retention", "1d").start();
         disks = new Disks(cluster);
         try (Sql sql = cluster.connect()) {
             // Buckets reach every node, so that whichever disk is lost has something to lose.

@@ -73,19 +73,26 @@ final class WorkerLossTest {
         }
     }
 
+    /** Each partition of {@code days} is a step of its own, for a worker drawn at random, so the silent one gets some. */
     @Test
     void optimizeOutlastsASilentWorker() {
+        sql.execute("CREATE TABLE days (n bigint, day bigint) WITH (partitioned_by = ARRAY['day'])");
+        sql.execute("INSERT INTO days SELECT n, n % 25 FROM UNNEST(sequence(1, 100)) t(n)");
+        sql.execute("INSERT INTO days SELECT n, n % 25 FROM UNNEST(sequence(101, 200)) t(n)");
         sql.execute("CREATE TABLE crumbs (n bigint) WITH (bucketed_by = ARRAY['n'], bucket_count = 8)");
         sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(1, 100))");
         sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(101, 200))");
         cluster.node(3).pause();
         try {
+            sql.execute("ALTER TABLE days EXECUTE optimize");
             sql.execute("ALTER TABLE crumbs EXECUTE optimize");
         } finally {
             cluster.node(3).resume();
         }
         cluster.awaitHealthy();
 
+        assertThat(sql.column("SELECT file FROM \"days$files\"")).hasSize(25);
+        assertThat(sql.rows("SELECT count(*), sum(n) FROM days")).containsExactly(List.of(200L, 20_100L));
         assertThat(sql.column("SELECT bucket FROM \"crumbs$files\"")).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
         assertThat(sql.rows("SELECT count(*), sum(n) FROM crumbs")).containsExactly(List.of(200L, 20_100L));
     }
