@@ -156,6 +156,18 @@ The tests that changed with the last fixes were read by someone who had not writ
 The three tests of records in `WriteOutcomesTest` are **stricter**, since they check both sides of the 15 minutes. `aCopyWhoseGatewayDiesLeavesNoTableAndCanBeMadeAgain` is stricter in that the table is made again without deleting its folder,
 but **no longer asks that no stray file stays** in an Iceberg folder, since [those now stay on purpose](bugs/drop-deleted-the-data-of-an-unlisted-lodger.md).
 
+The tests that changed with merging, history by age, small groups, shared results and answers from manifests were read by someone who had not written them. Nobody else has read the repairs yet.
+
+| Change | Verdict |
+|---|---|
+| `LocalCluster` has a retention of 0s, where it had a day | **Stricter about losses,** since no kept copy can hide one. But it was **narrower, and is repaired**: the tests that kill, wipe and drain nodes no longer met a user's default. `DurabilityTest` has a day again |
+| The long night lets appends explain five times their bytes, and three blocks for each version | **Weaker, and is repaired.** On one node, 960 of the night's appends made the live files grow by 11.8 MB and the allowance by 19.3. In three copies that is 1.4 MB a minute to spare, so a leak of 0.6 would have passed. `VersionFiles` now counts the blocks of just those files that some version names, and the formula only caps that. Replaced pages and folders, about 0.17 MB a minute, count against the unchanged limit of 0.5. No night has been run with this |
+| `takesBackTheCopyOfALeaver` runs 15 schedules with ambushes, where it ran one seed | **Stricter.** They hold 192 ambushes, and twice a leaver is brought back. If no kept copy is ever taken back, 2 of the 15 fail |
+| `StoreLedger` notes a move that left no copy after each transaction, and forgets strikes one by one | **As strict, after a small repair.** The excuse still needs a retention, a strike on every holder, and a kept copy. Only strikes on sound copies now count. But one on a node that had left outlasted the file's repair, so the old condition for forgetting is back beside the new ones |
+| `count`, `min` and `max` read no files | **Weaker in `BackupTest`, and is repaired:** it only counted the tables that were written during the backup, and now fetches their rows. Its old version and `MountedDiskTest` had been changed to `count_if` already. The other fault tests that we found add a sum, a checksum or groups, or count a model's history, which is still read |
+| `optimizeOutlastsASilentWorker` no longer asks for a second attempt | **Weaker, and is repaired.** Its table gave few steps, and each goes to the paused worker only one time in three. A table of 25 partitions now comes first |
+| `Sql.connect` shares no results | **As strict** for what was tested, but nothing tested sharing under faults. [The checker's new clients](promise-checks.md#with-merging-history-and-shared-results) do |
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.
