@@ -309,3 +309,21 @@ A node took up to 161 s to start, so **few faults fitted**, and the waits say li
 | `weft faults --nodes 6 --seconds 200 --iterations 50 --storms 0`, with the kinds that had not been drawn | 1080303 | 3: kill-all, sick-pauses, sick-syncs | 3,507 | All 22 kept | 8.8 s, 7.6 s; 116 s and 91 s after all were killed |
 
 The 147 s were at the killed gateway, while it started. The waits for a read under `sick-link` (12.8 s) and `sick-reads` (18.8 s) missed their target, and were not traced.
+
+## With merging, history and shared results
+
+Someone who had written none of this checked the promises on two to six cores of a shared Zen 5 EPYC, beside other clusters, at a load of 80 to 180. Nodes had 1536 MB. Each seed was new and ran once. **These runs are thin.**
+Build A was a working copy at "Tell a store that fails within a page's header from a damaged file". `weft faults` had the clients of "Check shared results and the short path under faults", and a retention of 45 s, so that history was kept and expired. The outside checker keeps none.
+
+| Build | Run | Seed | Faults | Statements | Outcome |
+|---|---|--:|---|--:|---|
+| A | The outside checker, 5 nodes, 420 s | 92801 | 2: resets, the leader killed | 1,842, of which 702 confirmed | **`RECOVERS` broke.** 26 rules held, and one had nothing to judge |
+| A | `weft faults --nodes 4 --chores` | 92811 | None | | **It could not begin:** no node served within 180 s |
+| A | `weft faults --nodes 4 --seconds 240 --iterations 60 --storms 0.2`, with only the kinds that it drew | 92812 | 13: pause 3, pause-leader 2, cut-node 2, one-way 2, flipped-files 2, cut-leader, cut-gateway-long | 2,744, of which 315 failed | All 22 kept. The longest waits were 14.2 s for a commit and 7.9 s for a read |
+
+In seed 92801 the killed leader served again after 370 s, and the checker waits 360. Seed 92811, a third cluster and a build were on the same two cores then. Another program there got a quarter of a core,
+and one collection of a 494 MB heap took 10 s. The node had rejoined the catalog after 105 s, and logged no error while it started its SQL engine. So we put it down to the load, though we took no thread dump.
+The logs showed one blemish, which is left: a leader that is deposed while it plans logs `Thread job-driver failed` as an error.
+
+**The new clients can fail.** In a scratch build whose `Basis` always held, 30 s on two nodes without faults broke `LOOKUPS_FRESH` 186 times, `WRITES_KEPT` 230 times and `NEVER_BACKWARDS` 5 times.
+The visitors of `--guarded` now ask for a shared result too, which has not been run. Nor has any run had `--chores`, `--backups` or `--releases`, or added a node for the balancer to fill.
