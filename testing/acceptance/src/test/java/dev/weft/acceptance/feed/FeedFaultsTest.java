@@ -87,7 +87,11 @@ final class FeedFaultsTest {
                 .isPositive();
         StoredNetwork network = new StoredNetwork(sql, "wide", 1, 2, 4201, 4099, 1);
         String predict = "SELECT x, y, prediction FROM TABLE(predict('wide', TABLE(points))) ORDER BY x";
-        sql.execute("CREATE MODEL rounded CLONE wide WITH (precision = 'int8')");
+        // In 8 bits a weight takes one byte of the cache's 45 MB, and this model has 51 million.
+        sql.execute("""
+                CREATE MODEL rounded WITH (label = 'z', task = 'regression', standardize_label = false, hidden = ARRAY[4201, 4099, 4111, 4127], optimizer = 'sgd',
+                    batch_size = 16, learning_rate = 0.00001, precision = 'int8', geometry = 'layout=grid') AS SELECT * FROM points
+                """);
         sql.execute("TRAIN MODEL rounded FOR 1 ITERATIONS WITH (nodes = 4)");
         String predictRounded = predict.replace("wide", "rounded");
 
@@ -98,7 +102,15 @@ final class FeedFaultsTest {
                 .allSatisfy(row -> assertThat(row.get(2))
                         .isEqualTo((double) network.outputs((double) row.get(0), (double) row.get(1))[0]));
         var unrounded = new StoredNetwork(
-                sql, "rounded", sql.longValue("SELECT max(version) FROM rounded.versions"), 2, 4201, 4099, 1);
+                sql,
+                "rounded",
+                sql.longValue("SELECT max(version) FROM rounded.versions"),
+                2,
+                4201,
+                4099,
+                4111,
+                4127,
+                1);
         assertThat(rounded.stream()
                         .mapToDouble(row -> Math.abs(
                                 (double) row.get(2) - unrounded.outputs((double) row.get(0), (double) row.get(1))[0]))
