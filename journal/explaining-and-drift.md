@@ -26,6 +26,9 @@ The commonest category would have been a more natural baseline, but encodings do
 For categories we first meant to keep the twenty commonest values and a rest. But a new carrier with a sixth of the rows hardly moves the rest if there are 500 carriers, and keys have no counted values at all. So values go to 256 buckets by their hash,
 which serves categories, keys and the terms of bags alike. The price is that a finding names no value, and that 100,000 keys which are all replaced by others look the same as before. `evaluate`'s `unknown_shares` shows that case.
 
+The first trial by hand met another price. The carrier `new`, with a quarter of the rows, fell into the bucket of one of three old ones, and its index was only 0.115. With a sixth it would have been 0.05, and no alarm.
+So where all fitted categories are known, the share of unknown ones is compared too.
+
 The population stability index alone gives false alarms: equal distributions have about (buckets - 1) x (1/n + 1/m), which is 0.8 for twenty rows. A test alone cries out over any difference in a billion rows. So an alarm needs both an index of 0.1 and a G-test
 that chance passes about once in a million. `DriftMeterTest` compares samples of 1 to 20,000 rows with fits to 10 to 10,000, for seven shapes, and gets no alarm.
 

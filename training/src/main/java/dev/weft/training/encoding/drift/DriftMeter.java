@@ -1,7 +1,6 @@
 package dev.weft.training.encoding.drift;
 
 import com.google.common.collect.Streams;
-import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.Encoding;
@@ -104,24 +103,41 @@ public final class DriftMeter {
     /** A feature without a stored distribution is compared by whatever else the encoding records of it. */
     private static List<Gauge> gaugesOf(Feature feature, Optional<ColumnReport> report, long rows) {
         Optional<Distribution> distribution = report.flatMap(ColumnReport::distribution);
+        List<Gauge> gauges = new ArrayList<>();
         if (distribution.isPresent()) {
             boolean bags = feature instanceof Feature.Bag || (feature instanceof Feature.Embedded keys && keys.bag());
-            return List.of(new Gauge.Buckets(distribution.get(), bags));
+            gauges.add(new Gauge.Buckets(distribution.get(), bags));
+            // A new category may hide in the bucket of a common one.
+            if (feature instanceof Feature.Category category) {
+                shareOfOthers(category, report, rows)
+                        .filter(share -> share.fittedShare() == 0)
+                        .ifPresent(gauges::add);
+            }
+            return gauges;
         }
-        List<Gauge> gauges = new ArrayList<>();
-        report.ifPresent(found -> gauges.add(new Gauge.Share(Cells::isNull, found.nullShare(), rows)));
+        Gauge.RowTest isNull =
+                (cells, some) -> IntStream.of(some).filter(cells::isNull).count();
+        report.ifPresent(found -> gauges.add(new Gauge.Share(isNull, found.nullShare(), rows)));
         switch (feature) {
             case Feature.Numeric number -> gauges.add(new Gauge.Means(List.of(number.scaling()), false, rows));
             case Feature.Vector vector -> gauges.add(new Gauge.Means(vector.elements(), true, rows));
-            case Feature.Category category -> {
-                Set<String> known = Set.copyOf(category.values());
-                Gauge.RowTest isOther = (cells, row) -> !cells.isNull(row) && !known.contains(cells.text(row));
-                report.filter(_ -> rows >= ROWS_FOR_A_CATEGORY_MIN * known.size())
-                        .flatMap(ColumnReport::otherShare)
-                        .ifPresent(share -> gauges.add(new Gauge.Share(isOther, share, rows)));
-            }
+            case Feature.Category category ->
+                shareOfOthers(category, report, rows).ifPresent(gauges::add);
             case Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}
         }
         return gauges;
+    }
+
+    private static Optional<Gauge.Share> shareOfOthers(
+            Feature.Category category, Optional<ColumnReport> report, long rows) {
+        Set<String> known = Set.copyOf(category.values());
+        Gauge.RowTest isOther = (cells, some) -> {
+            long[] others = {0};
+            cells.countTexts(some, (text, count) -> others[0] += known.contains(text) ? 0 : count);
+            return others[0];
+        };
+        return report.filter(_ -> rows >= ROWS_FOR_A_CATEGORY_MIN * known.size())
+                .flatMap(ColumnReport::otherShare)
+                .map(share -> new Gauge.Share(isOther, share, rows));
     }
 }

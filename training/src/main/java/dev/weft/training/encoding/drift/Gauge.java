@@ -46,7 +46,7 @@ sealed interface Gauge {
     }
 
     interface RowTest {
-        boolean holds(Cells cells, int row);
+        long passing(Cells cells, int[] rows);
     }
 
     /** Compares the share of the rows that pass a test. */
@@ -58,9 +58,9 @@ sealed interface Gauge {
 
         @Override
         public void add(Cells cells, int size, int[] rows, long[] sums) {
-            for (int row : rows) {
-                sums[test.holds(cells, row) ? 0 : 1]++;
-            }
+            long passed = test.passing(cells, rows);
+            sums[0] += passed;
+            sums[1] += rows.length - passed;
         }
 
         @Override

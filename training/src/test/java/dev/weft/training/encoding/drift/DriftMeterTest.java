@@ -12,6 +12,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
 import dev.weft.training.encoding.fit.SourceProfile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,6 +71,21 @@ final class DriftMeterTest {
     @EnumSource
     void aShiftIsFound(Shape shape) {
         assertThat(drifted(fit(rows(shape, 0, 5000)), rows(shape, 1, 500))).contains("number");
+    }
+
+    @Test
+    void aNewCategoryWithASixthOfTheRowsIsFoundWhateverItsHash() {
+        Encoding encoding = fit(rows(Shape.FEW_VALUES, 0, 5000));
+        for (int added = 3; added < 1000; added++) {
+            List<Double> seen = new ArrayList<>();
+            for (int row = 0; row < 600; row++) {
+                seen.add((double) (row < 100 ? added : row % 3));
+            }
+            var values = new Values(seen);
+            assertThat(drifted(encoding, new RowPage(seen.size(), List.of(values, values))))
+                    .as("category %d", added)
+                    .contains("text");
+        }
     }
 
     @Test
