@@ -59,9 +59,10 @@ Means, bounds and knots stay. New ones could be made up for only within the old 
 **What clients hold on to** decided the rest, more than the weights did.
 
 - Views take `probabilities[2]`. A class in its sorted place would change what that means with no error, so new classes come last, and a promotion puts the other model's classes in the name's order.
-- A view has the type of `prediction`, so the label's type stays while it holds all classes.
+- A view has the type of `prediction`, so the label's type stays while it holds all classes. A longer class still broke every view, so a view now takes a text label without its length.
+  Dropping the length from `predict` itself would have made the stored views stale at once. Those, and a label of whole numbers that outgrows its type, still need the view replaced.
 - A view may list its columns. Refusing the change would protect stored views but no application, and an error would stop both at the moment of publishing. So a column that a change brings is NULL where an input lacks it.
-  The price is that a misspelt name of such a column goes unnoticed by `predict`.
+  A misspelt name then changed predictions without a word, so each such statement gets a warning that names the column. The short path keeps it with its plan, so old clients stay fast.
 
 **A cross** hashed a category's position, and new values move those of `(other)` and NULL. They now keep their codes. The vectors of `(other)` cannot be copied for a new value, since a key does not show its parts. So that refit is not published. Nor is one that gives
 terms to a bag which ignored unknown ones, since a bag of only those was flagged as empty.

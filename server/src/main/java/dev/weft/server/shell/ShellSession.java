@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Locale;
 import java.util.Optional;
@@ -111,10 +112,18 @@ public final class ShellSession implements AutoCloseable {
             if (statement.execute(sql)) {
                 long rows = print(statement.getResultSet(), endWatch);
                 out.flush();
+                printWarnings(statement);
                 return rows(rows);
             }
+            printWarnings(statement);
             long changed = statement.getLargeUpdateCount();
             return changed > 0 ? rows(changed) + " changed" : "done";
+        }
+    }
+
+    private static void printWarnings(Statement statement) throws SQLException {
+        for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
+            System.err.println("Warning: " + warning.getMessage());
         }
     }
 

@@ -27,6 +27,7 @@ import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -39,6 +40,7 @@ final class ResultStream implements AutoCloseable {
     private final Gateway gateway;
     private final HttpClient client;
     private final Deque<Fragment> fragments = new ArrayDeque<>();
+    private final Set<String> warnings = new LinkedHashSet<>();
     private String next;
     private CompletableFuture<HttpResponse<byte[]>> response;
 
@@ -62,6 +64,10 @@ final class ResultStream implements AutoCloseable {
             read(receive());
         }
         return fragments.poll();
+    }
+
+    Set<String> warnings() {
+        return Collections.unmodifiableSet(warnings);
     }
 
     /** Cancels the query if it has not finished. */
@@ -99,6 +105,8 @@ final class ResultStream implements AutoCloseable {
                         ask(gateway.request(next).build());
                     }
                     case "data" -> Collections.addAll(fragments, parser.readValueAs(Fragment[].class));
+                    case "warnings" ->
+                        warnings.addAll(parser.<JsonNode>readValueAsTree().findValuesAsText("message"));
                     case "error" -> throw failure(parser.readValueAsTree());
                     default -> parser.skipChildren();
                 }

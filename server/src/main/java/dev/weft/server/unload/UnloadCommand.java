@@ -109,6 +109,7 @@ public final class UnloadCommand implements Callable<Integer> {
                 throw GatewayLost.midway("a part of the result is missing", null);
             }
             file.finish();
+            results.warnings().forEach(warning -> System.err.println("Warning: " + warning));
         }
         if (!zonesLost.isEmpty()) {
             System.err.println("Parquet cannot keep time zones, so the same instants were written in UTC for: "

@@ -71,7 +71,8 @@ public final class KeptLabel {
         }
         String retyped = was.type().equals(now.type())
                 ? ""
-                : "; predictions become %s, so create the views that return them again".formatted(now.type());
+                : "; predictions become %s, so replace any view that returns them as %s"
+                        .formatted(now.type(), was.type());
         return KeptFeature.gains(KeptFeature.newAmong(now.values(), was.values()))
                 .map(gains -> Map.of(now.column(), gains + retyped))
                 .orElse(Map.of());

@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -149,6 +155,43 @@ final class ChangingModelsTest {
     }
 
     @Test
+    void everyStatementThatLacksANewColumnIsWarned() throws SQLException {
+        train("seed = 1", "x");
+        sql.execute(
+                "CREATE VIEW narrow AS SELECT prediction FROM TABLE(predict('moving', TABLE(SELECT x FROM loads)))");
+        refit("AS SELECT id, x, y, dock, fate FROM loads WHERE id < 600", true);
+
+        String warning = "Model 'moving' gets NULL for columns that its input lacks: ";
+        try (Sql client = Sql.connectSharing(LocalCluster.shared().jdbcUrl(0), "client")) {
+            assertThat(warningsOf(client, "TABLE changing.narrow")).containsExactly(warning + "dock, y");
+            // Repeated statements are answered without a query.
+            for (int round = 0; round < 5; round++) {
+                String call = "SELECT predict('moving', ROW(0.5 AS x, 0.5 AS y, 1 AS %s))";
+                assertThat(warningsOf(client, call.formatted("dok"))).containsExactly(warning + "dock");
+                assertThat(warningsOf(client, call.formatted("dock"))).isEmpty();
+            }
+        }
+        refit("TRANSFORM (id, x, y, dock, site + 1 AS plot, fate) AS SELECT * FROM loads WHERE id < 600", true);
+        assertThat(warningsOf(
+                        sql, "SELECT * FROM TABLE(evaluate('moving', TABLE(SELECT x, y, dock, fate FROM loads)))"))
+                .containsExactly(warning + "site");
+    }
+
+    @Test
+    void viewsReturnAClassThatIsLongerThanAllBefore() {
+        train("learning_rate = 0.02", "x");
+        sql.execute("CREATE VIEW fates AS SELECT prediction FROM TABLE(predict('moving', TABLE(loads)))");
+        sql.execute("CREATE VIEW shouted AS SELECT upper(prediction) AS fate FROM fates");
+        sql.execute("CREATE VIEW calls AS SELECT predict('moving', ROW(x)) AS answer FROM loads");
+        refit("AS SELECT id, x, IF(x > 0, 'returned to its sender', fate) AS fate FROM loads", true);
+        sql.run("TRAIN MODEL moving FOR 200 ITERATIONS");
+
+        assertThat(sql.column("TABLE fates")).contains("returned to its sender");
+        assertThat(sql.column("TABLE shouted")).contains("RETURNED TO ITS SENDER");
+        assertThat(sql.column("SELECT answer.prediction FROM calls")).contains("returned to its sender");
+    }
+
+    @Test
     void refusesWhatItsClientsCouldNotRead() {
         train("seed = 1", "x");
         sql.run("CREATE OR REPLACE MODEL rival WITH (label = 'y', task = 'regression') AS SELECT x, y FROM loads");
@@ -224,6 +267,18 @@ final class ChangingModelsTest {
                         sql.doubleValue(
                                 "SELECT accuracy FROM TABLE(evaluate(model => 'monthly', input => TABLE(SELECT * FROM trips WHERE id > 25000), tag => 'published'))"))
                 .isGreaterThan(0.9);
+    }
+
+    private static List<String> warningsOf(Sql client, String query) throws SQLException {
+        try (Statement statement = client.connection().createStatement();
+                ResultSet rows = statement.executeQuery(query)) {
+            while (rows.next()) {
+                assertThat(rows.getObject(1)).isNotNull();
+            }
+            return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                    .map(SQLWarning::getMessage)
+                    .toList();
+        }
     }
 
     private static void change(int day) {

@@ -6,6 +6,7 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.models.input.cells.ScalarForm;
+import dev.weft.sql.spi.function.LastingTypes;
 import dev.weft.sql.spi.function.RowWiseHandle;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
@@ -22,6 +23,7 @@ import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -107,9 +109,12 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
     }
 
     static Type typeOfPrediction(Scorer scorer, EngineServices engine) {
-        return scorer.target().orElse(null) instanceof PredictionTarget.Classes classes
-                ? engine.type(classes.type())
-                : scorer.width() == 1 ? DOUBLE : NUMBERS;
+        if (scorer.target().orElse(null) instanceof PredictionTarget.Classes classes) {
+            Type label = engine.type(classes.type());
+            // A refit or a promotion may bring a longer class.
+            return label instanceof VarcharType && LastingTypes.areWanted() ? VarcharType.VARCHAR : label;
+        }
+        return scorer.width() == 1 ? DOUBLE : NUMBERS;
     }
 
     static void writeLikeliest(PredictionTarget.Classes classes, Type type, double[] probabilities, BlockBuilder out) {

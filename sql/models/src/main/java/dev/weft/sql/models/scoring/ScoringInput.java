@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read, converted
  * @param conversion the select list that gives the columns that are read the types that training had; empty if none is needed
  * @param converted the names of that list's columns. It has a NULL for each optional column that the input lacks
+ * @param lacking those of the optional columns that the function would read, if the input had them
  * @param startMillis of the statement
  */
 public record ScoringInput(
@@ -42,6 +43,7 @@ public record ScoringInput(
         InputColumns derived,
         String conversion,
         List<String> converted,
+        List<String> lacking,
         long startMillis,
         AuthorsSettings authors) {
     /**
@@ -118,7 +120,7 @@ public record ScoringInput(
                 .toList();
         List<Type> types = conversions.stream().map(InputConversion::trained).toList();
         if (absent.isEmpty() && types.equals(read.types())) {
-            return new ScoringInput(read, read, "", List.of(), start.toEpochMilli(), authors);
+            return new ScoringInput(read, read, "", List.of(), List.of(), start.toEpochMilli(), authors);
         }
         Map<String, Type> typeOf = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         Streams.forEachPair(read.names().stream(), types.stream(), typeOf::put);
@@ -127,7 +129,12 @@ public record ScoringInput(
                 names,
                 names.stream().map(typeOf::get).toList(),
                 IntStream.range(0, names.size()).boxed().toList());
-        return new ScoringInput(read, derived, selectList(conversions, absent), names, start.toEpochMilli(), authors);
+        List<String> lacking = absent.stream()
+                .map(ColumnMetadata::getName)
+                .filter(name -> names.stream().anyMatch(name::equalsIgnoreCase))
+                .toList();
+        return new ScoringInput(
+                read, derived, selectList(conversions, absent), names, lacking, start.toEpochMilli(), authors);
     }
 
     private static String selectList(List<InputConversion> read, List<ColumnMetadata> absent) {
@@ -192,6 +199,10 @@ public record ScoringInput(
                         IntStream.range(0, names.size()).boxed().toList()),
                 selectList(read, absent),
                 Stream.concat(namesRead.stream(), absent.stream().map(ColumnMetadata::getName))
+                        .toList(),
+                projection.columnsRead().stream()
+                        .filter(position -> position >= all.size())
+                        .map(position -> absent.get(position - all.size()).getName())
                         .toList(),
                 start.toEpochMilli(),
                 authors.apply(namesRead));

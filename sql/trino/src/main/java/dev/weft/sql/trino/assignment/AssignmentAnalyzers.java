@@ -1,15 +1,18 @@
 package dev.weft.sql.trino.assignment;
 
+import static io.trino.spi.StandardErrorCode.INVALID_VIEW;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.spi.function.LastingTypes;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.trino.admission.Bypass;
 import dev.weft.sql.trino.admission.LongStatements;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.opentelemetry.api.trace.Tracer;
 import io.trino.Session;
+import io.trino.spi.ErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
@@ -19,6 +22,7 @@ import io.trino.sql.analyzer.Field;
 import io.trino.sql.analyzer.InterceptingAnalyzerFactory;
 import io.trino.sql.analyzer.StatementAnalyzerFactory;
 import io.trino.sql.rewrite.StatementRewrite;
+import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.ExplainAnalyze;
 import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.LongLiteral;
@@ -40,6 +44,7 @@ import io.trino.type.TypeCoercion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -50,6 +55,7 @@ import java.util.stream.IntStream;
 public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     private static final PrivateField<Map<NodeRef<Table>, Query>> NAMED_QUERIES =
             PrivateField.of(Analysis.class, "namedQueries");
+    private static final Set<ErrorCode> STALE_VIEWS = Set.of(VIEW_IS_STALE.toErrorCode(), INVALID_VIEW.toErrorCode());
 
     private final TypeCoercion coercion;
     private final Provider<LongStatements> memory;
@@ -71,6 +77,20 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
 
     @Override
     protected Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
+        if (statement instanceof CreateView) {
+            try {
+                return LastingTypes.wantedIn(() -> analyze(session, statement, analyzer));
+            } catch (TrinoException e) {
+                // A view beneath this one may have narrower types, which hold for now.
+                if (!STALE_VIEWS.contains(e.getErrorCode())) {
+                    throw e;
+                }
+            }
+        }
+        return analyze(session, statement, analyzer);
+    }
+
+    private Analysis analyze(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
         Analysis analysis = memory.get().analyze(session, statement, () -> analyzer.apply(encloseValues(statement)));
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
         bypass.get().analyzed(session, analysis);

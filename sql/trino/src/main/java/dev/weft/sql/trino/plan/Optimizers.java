@@ -74,6 +74,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                     bypass.get().drafted(context.session(), plan);
                     return plan;
                 },
+                new FunctionWarnings(),
                 workerWait,
                 oneResult,
                 new WhenRepeatable(new NumberLaterSymbolsApart()),
