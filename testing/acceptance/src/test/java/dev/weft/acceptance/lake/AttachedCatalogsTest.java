@@ -118,9 +118,9 @@ final class AttachedCatalogsTest {
         fails("DROP TABLE parquet_disk.main.flights", "Weft does not delete it");
         fails("INSERT INTO parquet_disk.main.flights VALUES (1, 'x', 1)", "written once");
         fails("DELETE FROM parquet_disk.main.flights WHERE year = 2020", "written once");
-        fails(
-                "CREATE MODEL m WITH (label = 'origin') AS SELECT * FROM parquet_disk.main.flights",
-                "CREATE TABLE flights AS SELECT * FROM parquet_disk.main.flights");
+        assertThat(sql.column("CREATE MODEL m WITH (label = 'origin') AS SELECT * FROM parquet_disk.main.flights"))
+                .containsExactlyInAnyOrder("id", "origin", "year");
+        sql.execute("DROP MODEL m");
     }
 
     @ParameterizedTest
