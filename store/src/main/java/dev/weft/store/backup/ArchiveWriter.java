@@ -16,7 +16,7 @@ import java.util.Optional;
  * Adds a backup to an archive, and expires old ones. It keeps no state: the files that are there say what is left to do.
  *
  * <p>Open it before taking the snapshot. Whatever it then finds in the archive, and neither a backup nor the snapshot needs, was given up
- * before the snapshot. So no later backup needs it either, even if this writer is paused and deletes it after another has taken over.
+ * before the snapshot. So a later backup seldom needs it, and {@link Deletions} guards one that does.
  */
 public final class ArchiveWriter implements AutoCloseable {
     private static final DateTimeFormatter LABEL =
@@ -26,6 +26,7 @@ public final class ArchiveWriter implements AutoCloseable {
     private final Archive archive;
     private final Headway headway;
     private final TargetClaim claim;
+    private final Deletions deletions;
     private final List<Archive.Dated> dates;
     private final FileSet ofDates;
     private final Inventory found;
@@ -36,6 +37,7 @@ public final class ArchiveWriter implements AutoCloseable {
         this.headway = headway;
         this.claim = claim;
         archive.dropUnfinished(claim);
+        deletions = new Deletions(archive, claim, movers.fan());
         dates = new ArrayList<>(archive.dates());
         ofDates = archive.filesOf(dates);
         found = Inventory.of(archive);
@@ -86,7 +88,9 @@ public final class ArchiveWriter implements AutoCloseable {
      * @param index is written as JSON, and has a {@code format}
      */
     public Archive.Dated add(FileSet files, Instant takenAt, Object index) throws IOException {
-        found.delete(file -> !files.contains(file) && !ofDates.contains(file), claim, movers.fan());
+        deletions.requireSpared(files);
+        found.delete(file -> !files.contains(file) && !ofDates.contains(file), deletions);
+        deletions.reserveRoom();
         try {
             if (!archive.address().isS3()) {
                 movers.requireShared(archive.address(), mark());
@@ -135,7 +139,7 @@ public final class ArchiveWriter implements AutoCloseable {
                 claim.check();
                 archive.drop(date);
             }
-            found.delete(file -> released.contains(file) && !needed.contains(file), claim, movers.fan());
+            found.delete(file -> released.contains(file) && !needed.contains(file), deletions);
         }
         return expired.size();
     }

@@ -3,7 +3,6 @@ package dev.weft.store.backup;
 import com.google.common.collect.Iterators;
 import dev.weft.store.FileRef;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.regex.Pattern;
 /** What one listing found among an archive's files. It reads none of them: a file has its name only once it is whole. */
 public final class Inventory {
     private static final Pattern BY_ID = Pattern.compile("[fm](-[0-9a-z]{1,13}){2}");
-    private static final int DELETIONS_PER_CHECK = 64;
+    private static final int DELETIONS_PER_NOTICE = 64;
 
     private final Archive archive;
 
@@ -60,7 +59,7 @@ public final class Inventory {
     }
 
     /** Deletes the drafts, and the files that pass the test, which may go only by their ids. */
-    void delete(Predicate<FileRef> unneeded, TargetClaim claim, Fan fan) throws IOException {
+    void delete(Predicate<FileRef> unneeded, Deletions deletions) throws IOException {
         Iterator<String> names = Iterators.concat(
                 drafts.stream().map(name -> Archive.FILES + "/" + name).iterator(),
                 byId.stream().filter(unneeded).map(Archive::nameOf).iterator(),
@@ -68,15 +67,8 @@ public final class Inventory {
                         .filter(unneeded)
                         .map(file -> Archive.FILES + "/" + file)
                         .iterator());
-        for (var batches = Iterators.partition(names, DELETIONS_PER_CHECK); batches.hasNext(); ) {
-            claim.check();
-            fan.forEach(batches.next(), name -> {
-                try {
-                    archive.target().delete(name);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+        for (var batches = Iterators.partition(names, DELETIONS_PER_NOTICE); batches.hasNext(); ) {
+            deletions.delete(batches.next());
         }
     }
 }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -22,7 +23,7 @@ import java.util.TreeMap;
 public final class TargetClaim implements AutoCloseable {
     static final Endpoint<String, Boolean> IS_HELD = new Endpoint<>("backup.is-held", String.class, Boolean.class);
 
-    private static final String WRITERS = "writers";
+    static final String WRITERS = "writers";
     private static final Duration RENEWAL = Duration.ofSeconds(30);
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
 
@@ -87,7 +88,7 @@ public final class TargetClaim implements AutoCloseable {
                     throw new ClusterException("Another cluster is writing to %s, or was in the last %d minutes"
                             .formatted(archive.address(), STRANGERS_SILENCE.toMinutes()));
                 }
-            } else if (isHeld(parts.get(1), parts.get(2))) {
+            } else if (isHeld(parts.get(1), parts.get(2)).orElse(false)) {
                 return false;
             }
             release(rival.getKey());
@@ -95,14 +96,22 @@ public final class TargetClaim implements AutoCloseable {
         return true;
     }
 
-    private boolean isHeld(String node, String claim) {
+    /** Whether the writer of this name is this cluster's, and its own gateway says that it has ended. */
+    boolean hasSurelyEnded(String writer) {
+        List<String> parts = List.of(writer.split("\\.", -1));
+        return parts.size() == 3
+                && parts.getFirst().equals(cluster.clusterId())
+                && !isHeld(parts.get(1), parts.get(2)).orElse(true);
+    }
+
+    /** Empty if the gateway does not answer. */
+    private Optional<Boolean> isHeld(String node, String claim) {
         try {
             return cluster.membership()
                     .member(node)
-                    .filter(gateway -> cluster.rpc().call(gateway, IS_HELD, claim, ANSWER_WAIT))
-                    .isPresent();
+                    .map(gateway -> cluster.rpc().call(gateway, IS_HELD, claim, ANSWER_WAIT));
         } catch (RpcException _) {
-            return false;
+            return Optional.empty();
         }
     }
 

@@ -153,6 +153,53 @@ final class ArchiveWriterTest {
         assertThat(damaged()).isEmpty();
     }
 
+    /** Another cluster's writer stands for one whose gateway does not answer. */
+    @Test
+    void noBackupIsConfirmedWithAFileThatAPausedWriterGoesOnToDelete() throws IOException {
+        List<FileRef> undropped = write(1);
+        backUp(undropped);
+        backUp(write(1));
+        BackupTarget pausing = watched((method, name) -> {
+            if (method.equals("delete") && name.equals(Archive.nameOf(undropped.getFirst()))) {
+                try (Stream<Path> marks = Files.list(folder.resolve("writers"))) {
+                    for (Path mark : marks.toList()) {
+                        Path strange = Files.move(mark, mark.resolveSibling("other" + mark.getFileName()));
+                        Files.setLastModifiedTime(strange, FileTime.fromMillis(0));
+                    }
+                }
+                assertThatThrownBy(() -> backUp(undropped)).hasMessageContaining("was about to delete");
+                backUp(write(1));
+            }
+            return folder;
+        });
+        try (var paused =
+                ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), pausing), new Headway())) {
+            paused.keepLatest(1);
+        }
+        assertThat(archive().dates()).hasSize(2);
+        assertThat(damaged()).isEmpty();
+    }
+
+    @Test
+    void whatAWriterThatHasEndedMeantToDeleteCanBeBackedUpAgain() throws IOException {
+        List<FileRef> undropped = write(1);
+        backUp(undropped);
+        backUp(write(1));
+        BackupTarget failing = watched((method, name) -> {
+            if (method.equals("delete") && name.startsWith("files/")) {
+                throw new IOException("Connection reset");
+            }
+            return folder;
+        });
+        try (var writer =
+                ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), failing), new Headway())) {
+            assertThatThrownBy(() -> writer.keepLatest(1)).hasMessageContaining("Connection reset");
+        }
+        backUp(undropped);
+        assertThat(folder.resolve("writers")).isEmptyDirectory();
+        assertThat(damaged()).isEmpty();
+    }
+
     @Test
     void anotherClustersWriterIsRespectedUntilItFallsSilent() throws IOException {
         backUp(write(1));
