@@ -47,9 +47,8 @@ public record BackupListing(
             .toList();
 
     static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
-        List<Put> records = snapshot.scan("").stream()
+        List<Put> records = TableHistory.backedUp(snapshot).stream()
                 .filter(entry -> !isOfTheCluster(entry.key()))
-                .filter(TableHistory.backedUp(snapshot))
                 .map(entry -> ContentAge.backedUp(snapshot, entry))
                 .toList();
         Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()

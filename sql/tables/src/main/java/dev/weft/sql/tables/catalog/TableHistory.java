@@ -1,45 +1,64 @@
 package dev.weft.sql.tables.catalog;
 
+import com.google.common.collect.Maps;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The earlier versions of one table. The last few have records in the catalog, and the others lie in {@linkplain HistoryPage pages}. */
 public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryHorizon horizon) {
     static final String PAGES = "table-history/";
 
-    /** @param counted whether the pages hold versions that {@code keep_versions} counts */
-    private record Pages(List<HistoryPage> pages, boolean counted) {}
+    private record Pages(List<HistoryPage> pages) {
+        List<String> roots() {
+            return FileRef.names(pages.stream().map(HistoryPage::file).toList());
+        }
+    }
 
     /** The key of the record that lists a table's pages. */
     public static String pagesKey(Table table) {
         return PAGES + table.id() + "/pages";
     }
 
-    /** Passes the records that belong in a backup: the versions that {@code keep_versions} counts, but not what is kept only for a time. */
-    public static Predicate<Entry> backedUp(Snapshot snapshot) {
-        Set<String> live = Tables.all(snapshot).values().stream().map(Table::id).collect(Collectors.toSet());
-        return record -> {
-            String key = record.key();
-            if (key.startsWith(PAGES) || key.startsWith(Tables.HISTORY)) {
-                return live.contains(key.substring(key.indexOf('/') + 1, key.lastIndexOf('/')))
-                        && (!key.startsWith(PAGES) || record.as(Pages.class).counted());
-            }
-            return !key.startsWith(RecentMerge.PREFIX) && !DroppedTable.owns(key);
-        };
+    /** The records as a backup holds them: with the versions that {@code keep_versions} counts, but without the pages that are kept only for a time. */
+    public static List<Entry> backedUp(Snapshot snapshot) {
+        Map<String, Table> live = Maps.uniqueIndex(Tables.all(snapshot).values(), Table::id);
+        return snapshot.scan("").stream()
+                .flatMap(record -> backedUp(record, live).stream())
+                .toList();
+    }
+
+    private static Optional<Entry> backedUp(Entry record, Map<String, Table> live) {
+        String key = record.key();
+        if (key.startsWith(PAGES) || key.startsWith(Tables.HISTORY)) {
+            return Optional.ofNullable(live.get(key.substring(key.indexOf('/') + 1, key.lastIndexOf('/'))))
+                    .flatMap(table -> key.startsWith(PAGES) ? countedPages(record, table) : Optional.of(record));
+        }
+        return Optional.of(record).filter(_ -> !key.startsWith(RecentMerge.PREFIX) && !DroppedTable.owns(key));
+    }
+
+    private static Optional<Entry> countedPages(Entry record, Table table) {
+        var counted = HistoryHorizon.of(table, Instant.EPOCH, Duration.ZERO);
+        var some = new Pages(record.as(Pages.class).pages().stream()
+                .filter(page -> counted.keeps(page.last(), page.until()))
+                .toList());
+        return some.pages().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Entry(record.key(), Json.write(some), record.revision(), some.roots()));
     }
 
     /** Deletes all of a table's earlier versions. */
@@ -71,10 +90,8 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
         if (pages.isEmpty()) {
             change.delete(key);
         } else {
-            change.put(
-                    key,
-                    new Pages(pages, pages.getLast().last() >= horizon.oldestCounted()),
-                    FileRef.names(pages.stream().map(HistoryPage::file).toList()));
+            var record = new Pages(pages);
+            change.put(key, record, record.roots());
         }
         for (PastVersion past : unrecorded) {
             change.requireUnchanged(Tables.historyKey(table, past.number()))

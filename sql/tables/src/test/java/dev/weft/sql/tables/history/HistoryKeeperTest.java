@@ -108,8 +108,7 @@ final class HistoryKeeperTest {
         Snapshot dropped = node.catalog().snapshot();
 
         assertThat(DroppedTable.allIn(dropped)).extracting(DroppedTable::name).containsExactly(NAME);
-        assertThat(dropped.scan(""))
-                .filteredOn(TableHistory.backedUp(dropped))
+        assertThat(TableHistory.backedUp(dropped))
                 .noneMatch(record -> record.key().contains("table"));
 
         now = now.plus(RETENTION).plusSeconds(1);
@@ -117,6 +116,26 @@ final class HistoryKeeperTest {
 
         assertThat(node.catalog().snapshot().scan(""))
                 .noneMatch(record -> record.key().contains("table"));
+    }
+
+    @Test
+    void aBackupHoldsThePagesThatKeepVersionsCountsNow() {
+        IntStream.range(0, 55).forEach(_ -> commitASecondLater(DEFINITION));
+        List<String> pages =
+                history().pages().stream().map(page -> page.file().toString()).toList();
+
+        assertThat(pages).hasSize(2);
+        assertThat(backedUpFilesIfItKeeps(3)).isEmpty();
+        assertThat(backedUpFilesIfItKeeps(15)).containsExactly(pages.getLast());
+        assertThat(backedUpFilesIfItKeeps(100)).isEqualTo(pages);
+    }
+
+    private List<String> backedUpFilesIfItKeeps(int versions) {
+        Table table = new Table("id", 1, 0, versions, history().table().current());
+        committer.apply(change -> change.put(Tables.key(NAME), table));
+        return TableHistory.backedUp(node.catalog().snapshot()).stream()
+                .flatMap(record -> record.roots().stream())
+                .toList();
     }
 
     @ParameterizedTest
