@@ -40,6 +40,13 @@ final class RestoreRules {
     /** The restore whose records are staged. It has been given up once its lease has ended. */
     private record Staging(String id, String lease) {}
 
+    /** There is one stage, and the restore that came to it last has it. */
+    static final class Overtaken extends ClusterException {
+        Overtaken() {
+            super("Another restore has begun meanwhile, so this one has restored nothing");
+        }
+    }
+
     /** Where restored records go. */
     interface Place {
         /** Refuses unless the place is free, and makes the transaction depend on that. */
@@ -72,6 +79,20 @@ final class RestoreRules {
                 .map(record -> Rights.restored(record, listing.revision()))
                 .map(Accounts::restored)
                 .toList();
+    }
+
+    /** Does it again, once the stage is free, if another restore overtakes this one. */
+    static void installInTurn(Catalog catalog, Lease lease, Place place, List<Put> records, Runnable pause) {
+        while (true) {
+            try {
+                install(catalog, lease, place, records);
+                return;
+            } catch (Overtaken _) {
+                do {
+                    pause.run();
+                } while (isInUse(catalog.snapshot()));
+            }
+        }
     }
 
     static void install(Catalog catalog, Lease lease, Place place, List<Put> records) {
@@ -115,6 +136,10 @@ final class RestoreRules {
         return NAMED.stream().allMatch(prefix -> snapshot.last(prefix).isEmpty());
     }
 
+    private static boolean isInUse(Snapshot snapshot) {
+        return snapshot.get(STAGING).isPresent() && !isAbandoned(snapshot);
+    }
+
     private static boolean isAbandoned(Snapshot snapshot) {
         return snapshot.get(STAGING, Staging.class)
                 .filter(staging -> snapshot.get(staging.lease()).isEmpty())
@@ -126,7 +151,7 @@ final class RestoreRules {
         catalog.update(snapshot -> {
             Transaction.Builder change = lease.guard(place.requireFree(Transaction.on(snapshot)));
             if (!snapshot.get(STAGING, Staging.class).equals(Optional.of(staging))) {
-                throw new ClusterException("Another restore has begun meanwhile, so this one has restored nothing");
+                throw new Overtaken();
             }
             return step.apply(change.requireUnchanged(STAGING)).build();
         });

@@ -94,11 +94,12 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                 // A version is committed only with a majority of all members, however it was made.
                 cluster.membership().probeMajority(cluster.catalog().snapshot());
             }
-            RestoreRules.install(
+            RestoreRules.installInTurn(
                     cluster.catalog(),
                     open.lease(),
                     restored.guarding(place),
-                    adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())));
+                    adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())),
+                    () -> movers.pause(job.headway));
         }
     }
 

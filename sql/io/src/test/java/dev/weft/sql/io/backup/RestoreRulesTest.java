@@ -123,6 +123,26 @@ final class RestoreRulesTest {
     }
 
     @Test
+    void aRestoreThatGaveWayGoesOnOnceTheOtherHasEnded() {
+        var commits = new AtomicInteger();
+        var pauses = new AtomicInteger();
+        Lease lease = openLease();
+        Lease rival = openLease();
+        Catalog contested = watched(() -> {
+            if (commits.incrementAndGet() == 2) {
+                RestoreRules.install(
+                        catalog, rival, change -> change, tuesday.records().subList(0, 1));
+            }
+        });
+
+        RestoreRules.installInTurn(
+                contested, lease, change -> change, tuesday.records().subList(1, 2), pauses::incrementAndGet);
+
+        assertThat(pauses).hasValue(1);
+        assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records().subList(0, 2)));
+    }
+
+    @Test
     void theClustersOwnUsersGrantsAndCatalogsGo() {
         List.of("account/tester", "rights/schema/main", "attached/trial").forEach(key -> put(key, "of the trial"));
         restore(tuesday, () -> {});
@@ -164,10 +184,18 @@ final class RestoreRulesTest {
     }
 
     private void restore(BackupListing listing, Runnable beforeEachCommit) {
+        RestoreRules.install(watched(beforeEachCommit), openLease(), RestoreRules.WHOLE, RestoreRules.adapted(listing));
+    }
+
+    private Lease openLease() {
         long revision = catalog.snapshot().revision();
         var lease = new Lease("store/lease/" + revision, revision);
         put(lease.key(), "open");
-        Catalog watched = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+        return lease;
+    }
+
+    private Catalog watched(Runnable beforeEachCommit) {
+        return Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
             beforeEachCommit.run();
             try {
                 return method.invoke(catalog, arguments);
@@ -175,7 +203,6 @@ final class RestoreRulesTest {
                 throw e.getCause();
             }
         });
-        RestoreRules.install(watched, lease, RestoreRules.WHOLE, RestoreRules.adapted(listing));
     }
 
     /** All but the name of the original cluster, which every restore adds. */
