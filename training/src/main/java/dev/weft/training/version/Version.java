@@ -230,6 +230,12 @@ public record Version(
         });
     }
 
+    /** This version once its model has another name. */
+    public Version ofRenamed(String model, String newName) {
+        return changed(copy -> copy.origin = origin.map(
+                known -> known.model.equals(model) ? new Origin(newName, known.version, known.kind) : known));
+    }
+
     private Version changed(Consumer<Copy> change) {
         Copy copy = new Copy();
         change.accept(copy);

@@ -128,6 +128,12 @@ final class BackupTest {
         String latest = "SELECT version, fingerprint, best_version, tags FROM saved.versions ORDER BY 1 DESC LIMIT 1";
         assertThat(sql.rows(latest.replace("saved", "saved_twin"))).isEqualTo(sql.rows(latest));
         sql.execute("DROP MODEL saved_twin");
+
+        old.weft("restore", target, "--model", "saved_trial", "--as", "saved_twin")
+                .orThrow();
+        String origins = "SELECT version, restored_from, cloned_from FROM %s.versions ORDER BY 1";
+        assertThat(sql.rows(origins.formatted("saved_twin"))).isEqualTo(sql.rows(origins.formatted("saved_trial")));
+        sql.execute("DROP MODEL saved_twin");
     }
 
     private static void fill(Sql sql) {

@@ -12,6 +12,7 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.List;
@@ -85,6 +86,10 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
             TrainingRecipe recipe = Json.read(record.json(), TrainingRecipe.class);
             return new Put(record.key(), Json.write(recipe.withModel(renamed(recipe.model()))), record.roots());
         }
+        if (record.key().startsWith(Versions.PREFIX)) {
+            Version version = Json.read(record.json(), Version.class);
+            return new Put(record.key(), Json.write(version.ofRenamed(nameOf(key), nameOf(newKey))), record.roots());
+        }
         return record;
     }
 
@@ -135,8 +140,8 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         // A model is a schema too.
         String schema = isModel(newKey) ? nameOf(newKey) : Tables.nameOf(newKey).getSchemaName();
         boolean schemaExists = Tables.schemaExists(change.snapshot(), schema);
-        if (!key.equals(newKey)
-                && !newKey.substring(newKey.lastIndexOf('/') + 1).matches("[a-z_][a-z0-9_]{0,127}")) {
+        String name = isModel(newKey) ? schema : Tables.nameOf(newKey).getTableName();
+        if (!key.equals(newKey) && !name.matches("[a-z_][a-z0-9_]{0,127}")) {
             throw new ClusterException("A new name may have only letters, digits and underscores");
         }
         if (change.snapshot().get(newKey).isPresent()
