@@ -21,8 +21,10 @@ Only the chosen options were built. The others were weighed on paper.
 | S3's client | Amazon's, used directly | Trino's file system. Its stream holds each part in the heap, and has no way to give up a half-written file |
 | A lost file | Goes back under its old reference | A new file, for which every manifest and recipe above it must be rewritten |
 
-**What the marks leave open.** A writer looks for its mark before every 64 deletions. If it is paused just then, until another has taken over, it still makes those. It chose only files that its own snapshot no longer needed,
-so they matter only if the catalog has named them again meanwhile, as `UNDROP TABLE` can, and the other writer has already listed them twice. `weft backups check` would show it, and the next backup writes them again.
+**Marks alone left a hole.** A writer looks for its mark before every 64 deletions. If it is paused just then, until another has taken over, it still makes those. After `UNDROP TABLE` the other may need those very files, find them listed,
+and confirm a backup that then loses them. The writer could have spared all that its snapshot can still bring back, but that means walking a day's history, and `weft backups expire` may run on another cluster.
+Instead it names the 64 files in a notice before it looks for its mark. A successor that needs one of them refuses, until the notice is gone or its gateway says that the writer has ended.
+That costs three more requests for 64 deletions, and 16 kB that are held back so that a notice fits on a full disk.
 
 ## Measured
 
@@ -56,6 +58,14 @@ A restore from S3 finished with the right rows after its gateway was killed, and
 Against S3Proxy the backup took 60 s, and whose time that was has not been measured.
 
 `BackupSimulationTest` has all three gateways back up to one target under the store's faults, and checks after every change to the target that each date is whole. It passed 3,000 schedules beyond those of the suite.
+
+## Tried by someone else
+
+On six nodes, beside appends, merges, a job and a growing cluster, every backup came back with its checksum after a killed or paused worker, a killed client and a killed gateway. Tables and models of a backup of format 2 came back singly, and trained on to the same bits. These faults were mended:
+
+- Of three restores of different things at once, one failed with "Another restore has begun", since records are staged in one place. The one that gives way now waits, and stages again.
+- Whether a backup took a table's pages of history was decided when a page was last written. After `keep_versions` was raised, it could lack kept versions; and one counted page brought all the day's along. It is now decided for each page, at the backup.
+- A model that came back under another name showed its refitted and restored versions as clones of the old name. `--as` also took a name with a slash.
 
 ## Wrong guesses
 

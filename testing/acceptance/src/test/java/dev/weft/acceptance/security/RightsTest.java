@@ -431,7 +431,24 @@ final class RightsTest {
 
             restorer.run("CREATE OR REPLACE VIEW kept.same AS " + PATIENTS);
             denied(analyst, "SELECT * FROM of_same.inputs");
+
+            leavesLostFilesToAdministrators(trial, restorer, analyst);
         }
+    }
+
+    private static void leavesLostFilesToAdministrators(GuardedCluster single, Sql administrator, Sql other)
+            throws IOException {
+        administrator.run("CREATE TABLE kept.unlucky AS SELECT 1 x");
+        for (Object file : administrator.column("SELECT file FROM kept.\"unlucky$files\"")) {
+            Files.delete(single.dir.resolve("node-0/store/" + file));
+        }
+        String lost = "SELECT count(*) FROM system.lost_files";
+        Await.until("the file is known to be lost", () -> administrator.longValue(lost) > 0);
+
+        assertThat(other.longValue(lost)).isZero();
+        denied(other, "WRITE OFF LOST FILES");
+        denied(other, "WRITE OFF LOST FILES FROM kept.unlucky");
+        assertThat(administrator.column("WRITE OFF LOST FILES")).containsExactly("kept.unlucky");
     }
 
     @Test
