@@ -312,14 +312,16 @@ The 147 s were at the killed gateway, while it started. The waits for a read und
 
 ## With merging, history and shared results
 
-Someone who had written none of this checked the promises on two to six cores of a shared Zen 5 EPYC, beside other clusters, at a load of 80 to 180. Nodes had 1536 MB. Each seed was new and ran once. **These runs are thin.**
-Build A was a working copy at "Tell a store that fails within a page's header from a damaged file". `weft faults` had the clients of "Check shared results and the short path under faults", and a retention of 45 s, so that history was kept and expired. The outside checker keeps none.
+Someone who had written none of this checked the promises on two to six cores of a shared Zen 5 EPYC, beside other clusters, at a load of 80 to 180. Nodes had 1536 MB. Each seed ran once, and all but the last were new. **These runs are thin.**
+Build A was a working copy at "Tell a store that fails within a page's header from a damaged file", and B was "See a conflict behind two merges of which one was undone". `weft faults` had the clients of "Check shared results and the short path under faults", and a retention of 45 s, so that history was kept and expired. The outside checker keeps none.
 
 | Build | Run | Seed | Faults | Statements | Outcome |
 |---|---|--:|---|--:|---|
 | A | The outside checker, 5 nodes, 420 s | 92801 | 2: resets, the leader killed | 1,842, of which 702 confirmed | **`RECOVERS` broke.** 26 rules held, and one had nothing to judge |
 | A | `weft faults --nodes 4 --chores` | 92811 | None | | **It could not begin:** no node served within 180 s |
 | A | `weft faults --nodes 4 --seconds 240 --iterations 60 --storms 0.2`, with only the kinds that it drew | 92812 | 13: pause 3, pause-leader 2, cut-node 2, one-way 2, flipped-files 2, cut-leader, cut-gateway-long | 2,744, of which 315 failed | All 22 kept. The longest waits were 14.2 s for a commit and 7.9 s for a read |
+| B | The outside checker, 4 nodes, 360 s | 92802 | 10: the leader killed, all killed, a pause of 73 s, a pause and 2 deaf spells at a commit, a cut node, a cut link, 2 spells of resets | 5,286, of which 1,382 confirmed | 27 held, and that on minorities had nothing to judge. **12.0 s** without a read in the long pause missed its target, and was not traced |
+| B | `weft faults` with the arguments of `PromisesTest`, and no retention | 1 | 4: pause, kill-leader, wiped-disk, power-loss | 2,458, of which 783 failed | All 22 kept. A read waited 102 s, as long as the killed gateway took to start |
 
 In seed 92801 the killed leader served again after 370 s, and the checker waits 360. Seed 92811, a third cluster and a build were on the same two cores then. Another program there got a quarter of a core,
 and one collection of a 494 MB heap took 10 s. The node had rejoined the catalog after 105 s, and logged no error while it started its SQL engine. So we put it down to the load, though we took no thread dump.
