@@ -131,6 +131,7 @@ import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.sql.rewrite.StatementRewrite;
 import io.trino.transaction.TransactionManagerModule;
 import jakarta.servlet.Filter;
 import java.util.List;
@@ -283,6 +284,9 @@ final class TrinoModules {
         binder.bind(AnalyzerFactory.class).to(AssignmentAnalyzers.class).in(Singleton.class);
         binder.bind(OneResult.class).in(Singleton.class);
         binder.bind(EncodeResult.class).in(Singleton.class);
+        binder.bind(StatementRewrite.class)
+                .toProvider(EncodeResult.PlainRewrites.class)
+                .in(Singleton.class);
         binder.bind(ViewBarriers.class).in(Singleton.class);
         binder.bind(ComposableStatsCalculator.class).in(Singleton.class);
         binder.bind(PatternStatistics.class).in(Singleton.class);

@@ -188,6 +188,14 @@ final class UnloadTest {
     }
 
     @Test
+    void aStatementAboutAQueryDescribesItWithoutTheEncoder() {
+        unload("--query=SHOW STATS FOR (SELECT 7 a)", "stats.csv").orThrow();
+        assertThat(dir.resolve("stats.csv")).content().contains("\na,,1.0,0.0,,7,7\n");
+        unload("--query=EXPLAIN SELECT 1 a, 2 a", "plan.csv").orThrow();
+        assertThat(dir.resolve("plan.csv")).content().contains("columnNames = [a, a]");
+    }
+
+    @Test
     void parquetSaysWhichZonesItCannotKeep() {
         assertThat(unload(
                                 "--query=SELECT TIMESTAMP '2026-03-01 10:00:00 UTC' u, ARRAY[TIMESTAMP '2026-03-01 10:00:00 Europe/Oslo'] o",

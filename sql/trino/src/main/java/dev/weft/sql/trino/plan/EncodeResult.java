@@ -9,6 +9,7 @@ import static io.trino.sql.planner.plan.ExchangeNode.Type.GATHER;
 
 import com.google.common.collect.Streams;
 import com.google.inject.Inject;
+import com.google.inject.Provider;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.ResultEncoding;
 import dev.weft.sql.tables.connector.WeftConnector;
@@ -48,10 +49,12 @@ import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SortNode;
 import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TopNNode;
+import io.trino.sql.rewrite.StatementRewrite;
 import io.trino.transaction.TransactionManager;
 import io.trino.type.JsonType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,6 +72,26 @@ public final class EncodeResult implements PlanOptimizer {
         @Override
         public List<PropertyMetadata<?>> getSessionProperties() {
             return List.of(PropertyMetadata.stringProperty(ResultEncoding.PROPERTY, "Used by weft unload", "", true));
+        }
+    }
+
+    /** EXPLAIN and SHOW STATS plan their query while they are rewritten. Only their own rows are encoded, and not that query's. */
+    public record PlainRewrites(Set<StatementRewrite.Rewrite> rewrites) implements Provider<StatementRewrite> {
+        @Inject
+        public PlainRewrites {}
+
+        @Override
+        public StatementRewrite get() {
+            var all = new StatementRewrite(rewrites);
+            return new StatementRewrite(Set.of((analyzers, session, statement, parameters, lookup, warnings, stats) ->
+                    all.rewrite(analyzers, plain(session), statement, parameters, lookup, warnings, stats)));
+        }
+
+        private static Session plain(Session session) {
+            Map<String, String> properties = new HashMap<>(session.getSystemProperties());
+            return properties.remove(ResultEncoding.PROPERTY) == null
+                    ? session
+                    : session.withProperties(properties, session.getCatalogProperties());
         }
     }
 
