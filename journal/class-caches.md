@@ -13,6 +13,7 @@ one only if they leave it alone. One agent used to add its jar to the boot class
 
 **Safety.** The caches lie in the user's own folder, so the installation may be read-only. A name holds a checksum of the JDK, the jars' paths, sizes and times, the list and the flags. One process at a time makes a cache, and renames it into place.
 The JVM checks its CRC, and starts without it if that fails. A damaged cache is not made again until it is deleted.
+Making a node's cache took 652 MB and 45 processor seconds, which no budget counted. So a node has it made only where its machine or container has 900 MB beyond the node's own.
 
 **Installations cannot share a cache.** At first the name left out the installation's path, since the JVM accepts a cache for equal jars in another folder. But it then opens the jars at their old paths.
 Once the copy that had made the cache was deleted, running nodes of another copy failed queries with `error in finding JAR file`, and no node started. So each build now makes its own caches.

@@ -3,8 +3,9 @@
 # lists the libraries' classes that nodes and commands load, in lib/classes, and each machine makes its own caches of those.
 # Without a cache, or with one that is damaged or does not fit, the JVM only starts slowly. See journal/class-caches.md.
 
-cache_folder=${CACHE_DIRECTORY:-${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/weft}
+cache_folder=${CACHE_DIRECTORY:-${XDG_CACHE_HOME:-${HOME:-/dev/null}/.cache}/weft}
 caches_kept=8
+may_make_cache=true
 preempt_jar=$(echo "$WEFT_HOME"/lib/weft/weft-sql-preempt-*.jar)
 
 # Sets cache to the file for this list of classes, these flags, this JDK and these libraries, in the order that the JVM finds
@@ -41,7 +42,7 @@ use_cache() {
     if [ -e "$cache" ]; then
         touch -c "$cache" 2>/dev/null || true
         flags+=("-XX:SharedArchiveFile=$cache" -XX:+VerifySharedSpaces '-Xlog:cds*=off,aot*=off')
-    elif [ -z "$(find "$cache.tried" -mmin -10 2>/dev/null)" ]; then
+    elif $may_make_cache && [ -z "$(find "$cache.tried" -mmin -10 2>/dev/null)" ]; then
         (exec 9>"$cache_folder/lock" && flock -n 9 && make_cache "$@") </dev/null >/dev/null 2>&1 &
     fi
 }

@@ -56,6 +56,15 @@ final class ClassCacheTest {
         assertAnswers(Path.of("/dev/null"));
     }
 
+    @Test
+    void aNodeThatMayTakeAllMemoryMakesNoCache() {
+        Distribution.weft(
+                        List.of("node", "--memory=16384G", "--help"),
+                        Map.of("XDG_CACHE_HOME", home.toString(), "WEFT_JAVA_OPTS", "-Xmx256m"))
+                .orThrow();
+        assertThat(home.resolve("weft")).isEmptyDirectory();
+    }
+
     private void runUntilThereAreCaches(Path installation, int count) {
         List<String> words = List.of(installation.resolve("bin/weft").toString(), "--version");
         Await.until(installation + " has a cache", () -> {
