@@ -15,8 +15,6 @@ public final class Inventory {
     private static final Pattern BY_ID = Pattern.compile("[fm](-[0-9a-z]{1,13}){2}");
     private static final int DELETIONS_PER_NOTICE = 64;
 
-    private final Archive archive;
-
     /** References that have only a kind, an id and a size. */
     private final FileSet byId = new FileSet();
 
@@ -25,12 +23,10 @@ public final class Inventory {
 
     private final List<String> drafts = new ArrayList<>();
 
-    private Inventory(Archive archive) {
-        this.archive = archive;
-    }
+    private Inventory() {}
 
     public static Inventory of(Archive archive) throws IOException {
-        var inventory = new Inventory(archive);
+        var inventory = new Inventory();
         archive.target().list(Archive.FILES, inventory::note);
         return inventory;
     }
