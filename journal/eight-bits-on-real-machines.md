@@ -81,3 +81,12 @@ Our first healthy hour never ran. We began it before the benchmark above had end
 ## Repair and balancing beside a job
 
 Copying costs next to nothing between the processes of one machine. Does a job keep 90% of its speed over real links, while 24 nodes repair a lost disk, and while they are doubled? The same 24 machines answer that, with two nodes on each.
+
+The nodes had one core each, and held a table of 26 GB in files of 135 MB. A job ran on 23 of them throughout, without analysts. One node was killed, and later 24 were added. Each row is one run, and the table's checksum was the same after both.
+
+| The floor of the pace | Repair | The job kept | Balancing | The job kept | The fullest node over the mean, at rest |
+|---|--:|--:|--:|--:|---|
+| 32 MB/s | 36 s | 87% | 101 s | **84%** | 1.20 to 1.22 |
+| 16 MB/s, which we kept | 55 s | 90% | 220 s | 96% | **1.28**, and 1.14 once the model was dropped |
+
+Fifteen or so nodes gained bytes in the first repair. The speeds during repair rest on 10 and 19 iterations, so they are rough. The balancer does not move a model's pairs, and here those and its third copies were a sixth of all bytes.
