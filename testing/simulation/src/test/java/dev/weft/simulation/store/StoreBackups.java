@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.membership.Member;
 import dev.weft.simulation.time.Jdk;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
@@ -68,7 +69,13 @@ final class StoreBackups {
         Set<String> needed = new TreeSet<>();
         indexes().forEach(index -> needed.addAll(namesOwed.get(index)));
         assertThat(target.items.subMap("files/", "files0").keySet()).isEqualTo(needed);
-        assertThat(target.items.subMap("writers/", "writers0")).isEmpty();
+        assertThat(target.items.subMap("writers/", "writers0").keySet()).allMatch(this::isNoticeOfAFormerMember);
+    }
+
+    /** Nobody can ask that node whether it has ended. It may only be paused, and then still delete what its notice names. */
+    private boolean isNoticeOfAFormerMember(String item) {
+        return item.endsWith(".deleting")
+                && Member.allIn(world.truth()).stream().noneMatch(member -> item.contains("." + member.id() + "."));
     }
 
     private void backUp(Movers movers, Store store) {
