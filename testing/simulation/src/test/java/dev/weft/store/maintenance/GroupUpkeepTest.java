@@ -193,7 +193,7 @@ final class GroupUpkeepTest {
         long began = nanos.get();
         runRounds(12);
         assertThat(Duration.ofNanos(nanos.get() - began).minusSeconds(120))
-                .isBetween(Duration.ofMillis(400), Duration.ofMillis(500));
+                .isBetween(Duration.ofMillis(900), Duration.ofMillis(1000));
         assertAllIsWhole();
     }
 
