@@ -287,6 +287,14 @@ In the three quarters of an hour, the medians of its resident memory were 1,320,
 which counts as 1.3 MB a minute. Those of gateway 2 were 1,583, 1,718, 1,773 and 1,658. Their sum grew by only 21 MB from the second to the last, which fits the job's share moving between them, but we did not measure that share in this run, and the verdict stands.
 Threads, open files and disks passed. Through 29 faults, every fingerprint that was compared equalled the quiet run's, up to version 95,807, and none of 14,437 checked answers was wrong.
 
+**A fourth night kept its memory level, and failed on the disks.** [It ran](runs/20270108T213521-night-cd8e06d.json) on cd8e06de, with the same seed, faults and limits. It had four cores and its quiet run two, on a machine whose other cores were overloaded.
+Through 29 faults all 30 fingerprints were equal, up to version 86,751, and none of 14,437 checked answers was wrong. The gateways' resident memory grew by 73 and 0 kB a minute.
+By the JVMs' own account, compiled code was level after half an hour, and classes gained 3 MB an hour. That fits our guess that the third night had measured the job's share, which a job now keeps after a fault. One run does not prove it.
+
+The disks grew by 1,349 kB a minute, of which appends explain 822. The rest is 527, and the limit is 500. One gateway's `kept` folder held 7,459 manifests that appends had replaced, or 30 MB, and three such copies are more than that rest.
+They are [kept for a day](kept-files.md) on purpose, which the check did not know. The verdict stands. The check now counts the files that a table's history names, but no night has run with that, or with merging.
+The job needed 57 attempts, nearly half of them to take a node in again, since its model embeds keys.
+
 ## What the fixes cost
 
 ad0d0f4c and a77b0936 ran in turn, three times each, on eight cores of an otherwise idle AMD EPYC. Both benchmarks were shorter than their defaults, and `desk` had a smaller table.

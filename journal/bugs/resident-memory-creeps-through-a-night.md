@@ -6,7 +6,7 @@
 - **Found by:** the benchmark of a long night
 - **Reproduction:** none; [the long night](../testing.md#a-long-night) shows it
 - **Test:** `IdleMemoryTest.theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds`, which shows that bursts of work still enlarge the heap for garbage; `SteadyHeapTest` for the part that is fixed
-- **Known issue:** On a node of one or two cores, bursts of work enlarge the heap with garbage, and the node keeps that memory. Under a steady load the rest of its memory still grows for hours, by about 1 MB a minute. We have not seen it pass `--memory`, so let each node have all of that.
+- **Known issue:** On a node of one or two cores, bursts of work enlarge the heap with garbage, and the node keeps that memory. We have not seen it pass `--memory`, so let each node have all of that.
 
 **How it showed.** The long night allows 0.5 MB a minute, and both of its runs failed, with 1.8 to 2.9.
 
@@ -41,6 +41,7 @@ So the heap is flat. What remains is compiled code, which alone takes most of th
 The run without faults went on to its end at 55 minutes, and **failed**, with 765 and 525 kB a minute. It compared earlier quarters than a night of two hours does, in which more code is compiled.
 The run with faults ended at 85 minutes, and **failed** too. Gateway 0 lost 658 kB a minute and gateway 2 gained 2,357, with level heaps: the job's memory had gone from about 55 MB on each to none on the one and 185 on the other.
 [A whole night with the final flags](../testing.md#a-long-night) **failed** in the same way: one gateway gained 1,347 kB a minute, and the other lost 1,003.
+The fourth night, in which a job [keeps its layout](../leaving-and-joining.md) after a fault, **passed this check,** with 73 and 0 kB a minute. So what stays open is the heap that a burst leaves.
 We did not see `SteadyHeapTest` fail with the fix taken out, but its cases that switch the rule off show the heap growing.
 
 An earlier attempt collected every three minutes from the start, and gave back all but twice the live data. Memory grew all the same, and on starved cores that pause took 2.5 s, deposed the leading gateway, and failed `PromisesTest`.

@@ -245,3 +245,4 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-05 08:43:44](20270105T084344-night-8a771ee.json) | 8a771ee | `weft bench night --quiet-cores 0-19` | four cores of a shared AMD EPYC virtual machine |
 | [2027-01-05 16:39:39](20270105T163939-night-05eff8c-dirty.json) | 05eff8c-dirty | `weft bench night --seed 105146` | one machine, AMD EPYC |
 | [2027-01-06 07:18:56](20270106T071856-night-a84f818.json) | a84f818 | `weft bench night --seed 105146 --quiet-cores 28-31` | one machine, AMD EPYC |
+| [2027-01-08 21:35:21](20270108T213521-night-cd8e06d.json) | cd8e06d | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, AMD EPYC |
