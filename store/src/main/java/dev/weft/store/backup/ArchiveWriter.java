@@ -16,7 +16,7 @@ import java.util.Optional;
  * Adds a backup to an archive, and expires old ones. It keeps no state: the files that are there say what is left to do.
  *
  * <p>Open it before taking the snapshot. Whatever it then finds in the archive, and neither a backup nor the snapshot needs, was given up
- * before the snapshot. So a later backup seldom needs it, and {@link Deletions} guards one that does.
+ * before the snapshot. So a later backup seldom needs it, and {@link ArchiveDeletions} guards one that does.
  */
 public final class ArchiveWriter implements AutoCloseable {
     private static final DateTimeFormatter LABEL =
@@ -26,7 +26,7 @@ public final class ArchiveWriter implements AutoCloseable {
     private final Archive archive;
     private final Headway headway;
     private final TargetClaim claim;
-    private final Deletions deletions;
+    private final ArchiveDeletions deletions;
     private final List<Archive.Dated> dates;
     private final FileSet ofDates;
     private final Inventory found;
@@ -37,7 +37,7 @@ public final class ArchiveWriter implements AutoCloseable {
         this.headway = headway;
         this.claim = claim;
         archive.dropUnfinished(claim);
-        deletions = new Deletions(archive, claim, movers.fan());
+        deletions = new ArchiveDeletions(archive, claim, movers.fan());
         dates = new ArrayList<>(archive.dates());
         ofDates = archive.filesOf(dates);
         found = Inventory.of(archive);

@@ -55,7 +55,7 @@ public final class Inventory {
     }
 
     /** Deletes the drafts, and the files that pass the test, which may go only by their ids. */
-    void delete(Predicate<FileRef> unneeded, Deletions deletions) throws IOException {
+    void delete(Predicate<FileRef> unneeded, ArchiveDeletions deletions) throws IOException {
         Iterator<String> names = Iterators.concat(
                 drafts.stream().map(name -> Archive.FILES + "/" + name).iterator(),
                 byId.stream().filter(unneeded).map(Archive::nameOf).iterator(),

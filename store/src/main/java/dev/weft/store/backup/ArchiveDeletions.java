@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * an UNDROP. So a writer names the files in a notice before it looks for its mark, and takes the notice away once they are gone. Whoever
  * has deleted its mark meanwhile finds either the notice or no such files.
  */
-final class Deletions {
+final class ArchiveDeletions {
     private static final String NOTICE = ".deleting";
 
     /** Holds the room for a notice, so that a target that is full can still be emptied. */
@@ -36,7 +36,7 @@ final class Deletions {
     private final Map<String, Set<String>> pending = new TreeMap<>();
 
     /** Make it before listing the files. */
-    Deletions(Archive archive, TargetClaim claim, Fan fan) throws IOException {
+    ArchiveDeletions(Archive archive, TargetClaim claim, Fan fan) throws IOException {
         this.archive = archive;
         this.claim = claim;
         this.fan = fan;
