@@ -168,6 +168,16 @@ The tests that changed with merging, history by age, small groups, shared result
 | `optimizeOutlastsASilentWorker` no longer asks for a second attempt | **Weaker, and is repaired.** Its table gave few steps, and each goes to the paused worker only one time in three. A table of 25 partitions now comes first |
 | `Sql.connect` shares no results | **As strict** for what was tested, but nothing tested sharing under faults. [The checker's new clients](promise-checks.md#with-merging-history-and-shared-results) do |
 
+A second reader checked these too, by reading:
+
+| Change | Verdict |
+|---|---|
+| After healing, the notice of a former member may stay in a backup's target. Seed 8 had failed on one | **Narrowly weaker, and the test was wrong.** That node may only be paused, so no rule can drop its notice safely. A backup that needs such a file is refused until an operator deletes the notice |
+| `FeedFaultsTest`'s 8-bit model is larger than scoring's cache again | **Stricter,** though nothing asserts that size. It no longer clones a model to 8 bits |
+| `WorkerLossTest` merges 25 partitions beside a paused worker | **Slightly weaker, and not repaired.** Nothing asserts that a step reached that worker |
+| The long night counts the files that versions name | **About as strict.** A file that was named once and then collected would still excuse growth |
+| `BackupTest` and `MountedDiskTest` fetch rows where they counted them | **Stricter,** and as strict |
+
 ## Tests that failed only now and then
 
 At 05eff8c7, `TrustingClusterTest.aRequestForAForeignNameIsRefused` failed on a quiet machine, after passing on busy ones. It had one gateway refuse requests, and at once looked for them in the audit log of another.

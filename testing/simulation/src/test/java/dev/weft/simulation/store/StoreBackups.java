@@ -61,7 +61,7 @@ final class StoreBackups {
         }
     }
 
-    /** In the calm, whatever the storm has left in the target must hinder no backup, and must be gone after it. */
+    /** In the calm, whatever the storm has left in the target must hinder no backup, and all but a former member's notice must be gone after it. */
     void checkHealed() {
         int before = world.counts.getOrDefault("backup read back", 0);
         backUpOn.get(world.leader).run();

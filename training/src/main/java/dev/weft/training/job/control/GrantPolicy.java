@@ -280,9 +280,9 @@ public final class GrantPolicy {
         return List.copyOf(uncommitted);
     }
 
-    /** The least that {@link #iterationMillis} has been, which no sickness has stretched. */
+    /** The least that {@link #iterationMillis} has been, which no sickness has stretched, or else the plan's. */
     long quickestIterationMillis() {
-        return (long) quickestMillis;
+        return quickestMillis == 0 ? plannedMillis : (long) quickestMillis;
     }
 
     /** The time of an iteration, which is zero until it has been measured. */

@@ -96,7 +96,7 @@ final class Patience {
         if (sick.has(Ailment.PAUSES) || sick.has(Ailment.SLOW_LINK)) {
             long iteration = grantPolicy.quickestIterationMillis();
             long usual = GrantPolicy.ITERATIONS_TO_END * iteration + grantPolicy.commitCost();
-            long waited = now - leavingSince;
+            long waited = now - Math.max(leavingSince, forgivenAt);
             return waited > standstillMax
                     && (now - movedAt > iteration + standstillMax
                             || waited > usual + Math.max(standstillMax, unsaved / 2));
