@@ -94,6 +94,14 @@ final class TrinoOverridesTest {
     }
 
     @Test
+    void eachPartThatWeAssembleComesFromOurProvider() throws Exception {
+        for (List<String> row : rows("Parts that we assemble")) {
+            Class<?> part = trinoClass(row.get(0));
+            assertThat(trino.getBinding(part).toString().replace('$', '.')).contains("." + row.get(1));
+        }
+    }
+
+    @Test
     void eachPrivateFieldIsThereWithItsType() throws Exception {
         for (List<String> row : rows("Private fields")) {
             for (String field : row.get(1).split(", ")) {
@@ -132,7 +140,10 @@ final class TrinoOverridesTest {
     @Test
     void thePageListsAllThatOurCodeReplacesOrReachesInto() throws IOException {
         List<String> parts = Stream.of(
-                        rows("Replaced parts"), rows("Replaced on workers"), rows("Replaced where passwords are asked"))
+                        rows("Replaced parts"),
+                        rows("Parts that we assemble"),
+                        rows("Replaced on workers"),
+                        rows("Replaced where passwords are asked"))
                 .flatMap(List::stream)
                 .map(row -> row.get(0).replaceFirst(".*/", ""))
                 .toList();
