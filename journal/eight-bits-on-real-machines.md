@@ -78,6 +78,9 @@ The first kill cost more, since commits were then 54 s apart and not 14. A twelf
 
 Our first healthy hour never ran. We began it before the benchmark above had ended, so it deleted that one's appends, reported the gap as wrong answers, and stopped. We noticed an hour later.
 
+**The second blamed nobody.** For 59 minutes, 503fb2a trained in one attempt at 2.30 iterations a second, beside the analysts, an append a second, and the merger. All 21,443 answers were right.
+That build has the short path: lookups took 5 ms in the median and 23 ms at the 99th percentile. In the first healthy minute above, on the same machines, they had taken 32 and 85 ms.
+
 ## Repair and balancing beside a job
 
 Copying costs next to nothing between the processes of one machine. Does a job keep 90% of its speed over real links, while 24 nodes repair a lost disk, and while they are doubled? The same 24 machines answer that, with two nodes on each.
