@@ -44,3 +44,15 @@ Three changes came from reading the plans. They were not timed apart.
 
 The profile is flat. In the third pass the compiler still takes 12 to 14%, Snappy 9%, planning 2%, and the switched-off checkpoints under 2%. Snappy was already native, and the code cache was a fifth full, so both those guesses were wrong.
 Not tried: other thresholds for the compiler, another codec, and filters for joins with over 100,000 keys, which Trino reduces to a range after it has sorted them.
+
+## On a quieter machine
+
+`weft bench everyday` ran once on 35b31995, on six Zen 5 cores of its own, while other cores were busy. Every answer was right. Its time ran out during the row for unloading, so that and the other rows are missing.
+
+| Work | Result | Target |
+|---|---|---|
+| TPC-H at scale 3 | 18.7 s (16.4 to 20.1), or 5.0 times DuckDB | 3.5: missed |
+| A lookup; the score of one row | 13.0 and 5.8 ms of processor time | 4 ms: missed |
+| Their p99 beside training | 29 and 21 ms | 50 ms: met |
+| Loading CSV | 7.9 s (6.5 to 8.5), or 7.3 times DuckDB | 4: missed |
+| `weft local start` | 20 s | 15 s: missed |

@@ -110,3 +110,12 @@ Odd clusters with counted bytes all came to rest too, but showed three things.
 - The balancer evens bytes, not the share of a disk that is used, nor each table's bytes.
 - A pair that an outage made stays until its versions are dropped.
 - A model's third copy is still written anew. Raising its pair to three copies would copy every version in the pair, and those of other models.
+
+## Two of 10,000 schedules fail
+
+On 35b31995, `./weft test StoreSimulationTest -Dsimulation.schedules=2000 -Dsimulation.seed=31000000` took three minutes of 20 cores. In two schedules a file was on none of its holders. **Neither is traced, so each may be a loss.**
+
+| Test | Seed | The file |
+|---|--:|---|
+| `takesBackTheCopyOfALeaver` | 31001094 | A leased manifest of a triple, at 194 s |
+| `losesNothingWhileFilesAreMergedBalancedAndBackedUp`, which has no retention | 31001083 | A committed manifest of a pair, at 88 s |
