@@ -1,6 +1,7 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
@@ -37,6 +38,12 @@ public final class MembershipRules {
         if (before.equals(Optional.of(after))) {
             return change.build();
         }
+        if (snapshot.get(addressKey, AddressHolder.class)
+                .flatMap(AddressHolder::holder)
+                .equals(Optional.of(after.id()))) {
+            // The address's entry stays as it is, since its revision tells how long the node has been there.
+            return change.put(Member.key(after.id()), after).build();
+        }
         before.ifPresent(known -> change.delete(addressKey(known.address())));
         snapshot.get(addressKey, AddressHolder.class)
                 .flatMap(AddressHolder::holder)
@@ -56,6 +63,13 @@ public final class MembershipRules {
                 .filter(AddressHolder::displaced)
                 .flatMap(seat -> seat.holder().stream())
                 .collect(Collectors.toSet());
+    }
+
+    /** The revision at which the member took its address, if it still has it. */
+    public static Optional<Long> seatedAt(Snapshot snapshot, Member member) {
+        return snapshot.get(addressKey(member.address()))
+                .filter(seat -> seat.as(AddressHolder.class).holder().equals(Optional.of(member.id())))
+                .map(Entry::revision);
     }
 
     public static boolean wasRemoved(Snapshot snapshot, Address gateway) {

@@ -163,26 +163,19 @@ public final class GroupChooser {
         List<Member> members = placement.key().isPresent()
                 ? homes.forKey(placement.key().getAsLong())
                 : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
-        Set<String> shaky = standIns.in(snapshot);
+        if (standIns.cameTogether(storing, snapshot)) {
+            refuseIfDisksAreStillMislaid(isUsable);
+            return Optional.empty();
+        }
+        Set<String> shaky = standIns.among(storing, snapshot);
         Predicate<Member> isSteady = member -> !shaky.contains(member.id());
-        if (members.stream().noneMatch(isSteady)) {
-            if (standIns.cameTogether(storing, snapshot)) {
-                refuseIfDisksAreStillMislaid(isUsable);
+        if (members.stream().noneMatch(isSteady) && storing.stream().anyMatch(isSteady)) {
+            members = HomeGroups.withOneOf(
+                    members,
+                    cluster.self().id(),
+                    usable.stream().filter(isSteady).toList());
+            if (members.stream().noneMatch(isSteady)) {
                 return Optional.empty();
-            }
-            if (storing.stream().noneMatch(isSteady)) {
-                // Every node has replaced some disk, but not all of them may have replaced one that is missed.
-                Set<String> bereft = standIns.machinesOfMissedDisks(snapshot);
-                isSteady = member -> !bereft.contains(member.machine());
-            }
-            if (storing.stream().anyMatch(isSteady)) {
-                members = HomeGroups.withOneOf(
-                        members,
-                        cluster.self().id(),
-                        usable.stream().filter(isSteady).toList());
-                if (members.stream().noneMatch(isSteady)) {
-                    return Optional.empty();
-                }
             }
         }
         return Optional.of(withAFirstDisk(members, usable, placement, snapshot));

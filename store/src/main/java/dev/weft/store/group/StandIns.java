@@ -1,8 +1,10 @@
 package dev.weft.store.group;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -22,18 +24,37 @@ import java.util.stream.Stream;
 public final class StandIns {
     private static final int NODES_PER_FIRST_DISK_MAX = 3;
 
-    private record Displacers(List<Entry> members, Set<String> ids) {}
+    private record Seats(List<Entry> members, Snapshot addresses, Set<String> displacers) {}
 
     private final ClusterNode cluster;
-    private volatile Displacers known = new Displacers(List.of(), Set.of());
+    private volatile Seats known = new Seats(List.of(), Snapshot.EMPTY, Set.of());
 
     public StandIns(ClusterNode cluster) {
         this.cluster = cluster;
     }
 
     /** The ids of the members that have replaced a disk, if any replaced disk is missed. */
-    public Set<String> in(Snapshot snapshot) {
+    private Set<String> in(Snapshot snapshot) {
         return missingADisk(snapshot).findAny().isPresent() ? displacers(snapshot) : Set.of();
+    }
+
+    /**
+     * Like {@link #in}, but if that has all the storing nodes, the one that has run on its disk the longest is left out, unless its
+     * machine's disk is missed. No other can be trusted: its old disk may be mislaid too, and only not be missed since it held nothing.
+     */
+    public Set<String> among(List<Member> storing, Snapshot snapshot) {
+        Set<String> all = in(snapshot);
+        if (!storing.stream().map(Member::id).allMatch(all::contains)) {
+            return all;
+        }
+        Set<String> bereft = machinesOfMissedDisks(snapshot);
+        Snapshot addresses = seats(snapshot).addresses();
+        return storing.stream()
+                .filter(member -> !bereft.contains(member.machine()))
+                .min(comparingLong(
+                        member -> MembershipRules.seatedAt(addresses, member).orElse(Long.MAX_VALUE)))
+                .<Set<String>>map(eldest -> Sets.difference(all, Set.of(eldest.id())))
+                .orElse(all);
     }
 
     /**
@@ -62,14 +83,18 @@ public final class StandIns {
 
     /** The ids of the members that have replaced a disk. Even one that nobody misses may be put back. */
     Set<String> displacers(Snapshot snapshot) {
+        return seats(snapshot).displacers();
+    }
+
+    private Seats seats(Snapshot snapshot) {
         List<Entry> members = snapshot.scan(Member.PREFIX);
-        Displacers last = known;
+        Seats last = known;
         if (!last.members().equals(members)) {
-            last = new Displacers(
-                    members, MembershipRules.displacers(cluster.catalog().snapshot(MembershipRules.ADDRESS_PREFIX)));
+            Snapshot addresses = cluster.catalog().snapshot(MembershipRules.ADDRESS_PREFIX);
+            last = new Seats(members, addresses, MembershipRules.displacers(addresses));
             known = last;
         }
-        return last.ids();
+        return last;
     }
 
     /**
@@ -85,7 +110,7 @@ public final class StandIns {
     }
 
     /** The machines on which the disks that are missed were last seen. */
-    Set<String> machinesOfMissedDisks(Snapshot snapshot) {
+    private Set<String> machinesOfMissedDisks(Snapshot snapshot) {
         return missingADisk(snapshot)
                 .flatMap(group -> group.holders().stream())
                 .filter(holder -> Member.in(snapshot, holder.node()).isEmpty())

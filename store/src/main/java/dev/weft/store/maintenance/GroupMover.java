@@ -63,8 +63,9 @@ final class GroupMover {
         Absence.allIn(snapshot).forEach(absence -> givenUp.remove(absence.node()));
         Set<Integer> idle = emptiness.overdue(
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
-        var regrouping =
-                new Regrouping(members, answered, givenUp, disks(groups, findings, standIns.in(snapshot)), groups);
+        Set<String> standingIn =
+                standIns.among(members.stream().filter(Member::takesWork).toList(), snapshot);
+        var regrouping = new Regrouping(members, answered, givenUp, disks(groups, findings, standingIn), groups);
         List<CopyGroup> settling = new ArrayList<>();
         List<CopyGroup> changed = new ArrayList<>();
         List<CopyGroup> afterwards = new ArrayList<>();

@@ -769,6 +769,45 @@ final class StoreNodeTest {
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteDoesNotRelyOnANodeWhoseMislaidDiskHeldNothing(boolean eldestRejoins) throws IOException {
+        start(3);
+        replaceDisks(2);
+        commit("table", CopyPlacement.table());
+        commit("old", CopyPlacement.modelVersion());
+        start(1);
+        Map<Integer, Member> withDisks = Map.of(0, self(0), 1, self(1), 3, self(3));
+        replaceDisks(3, 0, 1);
+        if (eldestRejoins) {
+            Member was = self(2);
+            nodes.set(
+                    2,
+                    open(cluster.start(new Member(
+                            was.id(),
+                            was.address(),
+                            was.machine(),
+                            was.rack(),
+                            was.gateway(),
+                            true,
+                            99,
+                            1,
+                            was.state()))));
+        }
+        List<FileRef> files = new ArrayList<>();
+        for (int writer = 0; writer < 4; writer++) {
+            files.add(commit(writer, "new" + writer, CopyPlacement.modelVersion()));
+        }
+
+        for (int node : List.of(0, 1, 3)) {
+            nodes.set(node, open(cluster.start(withDisks.get(node))));
+        }
+        runMaintenance();
+        for (FileRef file : files) {
+            assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        }
+    }
+
     @Test
     void disksThatAreLostOneAfterAnotherStopNoWriteThoughEachTookAFileAlong() throws IOException {
         start(4);
