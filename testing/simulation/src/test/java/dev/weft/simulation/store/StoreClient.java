@@ -133,7 +133,7 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
 
     /** Brings back a table as it was when pinned, as a job does that records its source. */
     private void restore() {
-        try (PinnedSnapshot pin = store.pin()) {
+        try (PinnedSnapshot pin = boot.pin(store)) {
             watching(
                     pin,
                     pinned -> pinned.snapshot().get(anyTable()).ifPresent(entry -> {
@@ -146,7 +146,7 @@ record StoreClient(StoreWorld world, StoreLedger ledger, StoreProcess boot, Stor
     }
 
     private void withPin(Consumer<StoreLedger.Pinned> work) {
-        try (PinnedSnapshot pin = store.pin()) {
+        try (PinnedSnapshot pin = boot.pin(store)) {
             watching(pin, work);
         }
     }

@@ -64,6 +64,18 @@ final class StoreLedger {
         return owed;
     }
 
+    /** The files that are owed, and those still there that will be once a pin's snapshot reaches its slow or paused node. */
+    Set<FileRef> owedNowOrSoon() {
+        Set<FileRef> files = owed();
+        world.nodes.stream()
+                .filter(Node::running)
+                .flatMap(node -> node.boot.awaitedByPins.stream())
+                .flatMap(snapshot -> reachable(snapshot).stream())
+                .filter(file -> !safeCopies(file).isEmpty())
+                .forEach(files::add);
+        return files;
+    }
+
     Set<FileRef> reachable(Snapshot snapshot) {
         Set<FileRef> found = new LinkedHashSet<>();
         snapshot.scan("").forEach(entry -> entry.roots().forEach(root -> visit(FileRef.parse(root), found)));
@@ -85,7 +97,7 @@ final class StoreLedger {
 
     /** Notes that the node's copies of some files are about to be destroyed. */
     void strike(Node node, Predicate<FileRef> hit) {
-        owed().stream()
+        owedNowOrSoon().stream()
                 .filter(hit)
                 .filter(file -> holders(file).stream().anyMatch(CopyGroup.Holder::leaving))
                 .filter(file -> safeCopies(file).contains(node))

@@ -27,11 +27,14 @@ import dev.weft.simulation.store.StoreWorld.Node;
 import dev.weft.simulation.time.Life;
 import dev.weft.simulation.time.Scheduler;
 import dev.weft.store.FileRef;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
 import dev.weft.store.disk.KeptCopies;
 import dev.weft.store.node.StoreNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,11 +48,15 @@ final class StoreProcess extends SimulatedProcess {
 
     final Node node;
 
+    /** The snapshots that the gateways have sent while a pin is being taken, and which it may therefore get. */
+    final List<Snapshot> awaitedByPins = new ArrayList<>();
+
     private final StoreWorld world;
     private final Scheduler scheduler;
     private final FakeRpc rpc = new FakeRpc();
     private Snapshot followed;
     private List<String> seenAlive;
+    private int pinsUnderWay;
 
     StoreProcess(StoreWorld world, Node node) {
         super(world.scheduler, node.member.id(), world.newName("boot"));
@@ -92,6 +99,17 @@ final class StoreProcess extends SimulatedProcess {
             }
         });
         return store;
+    }
+
+    PinnedSnapshot pin(Store store) {
+        pinsUnderWay++;
+        try {
+            return store.pin();
+        } finally {
+            if (--pinsUnderWay == 0) {
+                awaitedByPins.clear();
+            }
+        }
     }
 
     private void hearNews() {
@@ -165,7 +183,12 @@ final class StoreProcess extends SimulatedProcess {
     private final class FakeCatalog implements Catalog {
         @Override
         public Snapshot snapshot(String... prefixes) {
-            return askGateways(world::truth);
+            return askGateways(() -> {
+                if (pinsUnderWay > 0 && List.of(prefixes).contains("")) {
+                    awaitedByPins.add(world.truth());
+                }
+                return world.truth();
+            });
         }
 
         @Override

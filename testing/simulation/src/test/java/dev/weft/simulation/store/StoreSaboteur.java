@@ -233,7 +233,7 @@ final class StoreSaboteur {
     }
 
     /** The disk dies for good under a process that lives on, and a spare machine is added. */
-    private boolean killDisk(Node node) {
+    boolean killDisk(Node node) {
         if (!canSpare(node, _ -> true)) {
             return false;
         }
@@ -305,7 +305,7 @@ final class StoreSaboteur {
     /** Whether every file has a second copy that is safe. If so, the node's copies count as destroyed. */
     private boolean canSpare(Node node, Predicate<FileRef> hit) {
         boolean spare = !ledger.anyAwaitsKeptCopy()
-                && ledger.owed().stream()
+                && ledger.owedNowOrSoon().stream()
                         .filter(hit)
                         .allMatch(file -> ledger.safeCopies(file).stream()
                                         .map(copy -> copy.member.machine())

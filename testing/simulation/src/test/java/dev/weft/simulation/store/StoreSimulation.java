@@ -114,7 +114,7 @@ final class StoreSimulation {
                                     world.now() / 1_000_000,
                                     file,
                                     file.group(),
-                                    ledger.leases.containsKey(file) ? "leased" : "committed",
+                                    ledger.leases.containsKey(file) ? "leased" : "committed or pinned",
                                     ledger.holders(file)));
                 }
             }
