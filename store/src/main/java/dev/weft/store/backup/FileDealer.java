@@ -48,6 +48,9 @@ public final class FileDealer {
     /** The nodes that failed in the last round. */
     private final Set<String> shunned = ConcurrentHashMap.newKeySet();
 
+    /** The nodes that have failed since anything last succeeded. */
+    private final Set<String> triedInVain = ConcurrentHashMap.newKeySet();
+
     private int turn;
 
     public FileDealer(Movers movers, TargetAddress address, Headway headway) {
@@ -88,12 +91,18 @@ public final class FileDealer {
             damaged.addAll(round.damaged);
             left = left.stream().filter(file -> !round.settled.contains(file)).toList();
             if (left.isEmpty()) {
+                triedInVain.clear();
                 return damaged;
             }
             if (!round.settled.isEmpty()) {
                 fruitless = 0;
+                triedInVain.clear();
                 deadline = Deadline.after(PATIENCE, movers.cluster.clock());
-            } else if (deadline.passed() || (round.lasting && ++fruitless == TRIES_OF_LASTING_TROUBLE)) {
+                continue;
+            }
+            // The trouble may be a node's own, so it counts only once no untried node is left.
+            boolean triedAnother = triedInVain.addAll(shunned);
+            if (deadline.passed() || (round.lasting && !triedAnother && ++fruitless == TRIES_OF_LASTING_TROUBLE)) {
                 throw new ClusterException(round.complaint);
             }
         }
@@ -115,8 +124,12 @@ public final class FileDealer {
     }
 
     private List<Member> preferred(List<Member> nodes) {
+        return avoiding(shunned, avoiding(triedInVain, nodes));
+    }
+
+    private static List<Member> avoiding(Set<String> ids, List<Member> nodes) {
         List<Member> sound =
-                nodes.stream().filter(node -> !shunned.contains(node.id())).toList();
+                nodes.stream().filter(node -> !ids.contains(node.id())).toList();
         return sound.isEmpty() ? nodes : sound;
     }
 

@@ -55,7 +55,13 @@ final class ArchiveWriterTest {
 
     @BeforeEach
     void start() {
-        for (ClusterNode node : List.of(cluster.addNode(), cluster.addNode(), cluster.addNode())) {
+        growTo(3);
+        lease = nodes.getFirst().store.openLease("test").lease();
+    }
+
+    private void growTo(int count) {
+        while (nodes.size() < count) {
+            ClusterNode node = cluster.addNode();
             int index = nodes.size();
             Store store = StoreNode.start(node, elsewhere.resolve("node" + index));
             nodes.add(new Movers(
@@ -66,7 +72,6 @@ final class ArchiveWriterTest {
                     Thread::startVirtualThread,
                     random));
         }
-        lease = nodes.getFirst().store.openLease("test").lease();
     }
 
     @AfterEach
@@ -105,6 +110,22 @@ final class ArchiveWriterTest {
         backUp(files.subList(1, 6));
         assertThat(requestsForFiles())
                 .containsExactly("delete " + Archive.nameOf(files.getFirst()), "put " + Archive.nameOf(refused));
+    }
+
+    @Test
+    void aRestoreFindsTheOneNodeThatCanDoIt() throws IOException {
+        List<FileRef> files = write(1);
+        backUp(files);
+        growTo(7);
+        for (int node = 0; node < 6; node++) {
+            targets.put(node, watched((_, _) -> {
+                throw new IOException("Input/output error");
+            }));
+        }
+        Queue<Movers.Moved> restored = new ConcurrentLinkedQueue<>();
+        new FileDealer(nodes.getFirst(), TargetAddress.of(folder), new Headway())
+                .deal(new Chore.Load(lease, 3), setOf(files), restored::addAll);
+        assertThat(restored).map(Movers.Moved::file).isEqualTo(files);
     }
 
     @Test
