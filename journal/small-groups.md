@@ -83,7 +83,7 @@ A node kept two sets of objects for its copies, at 112 bytes for each copy in ea
 ## The simulation
 
 Its groups now fill after 500 bytes, so they are sealed, reopened and balanced throughout. 3,000 schedules with retention passed, from seed 31,000,000, with 11,374 moves for balance. Without retention one failed: [a move ended on stale reports](bugs/move-ended-on-stale-reports.md).
-After that fix 1,700 passed without retention, from the same seed, with 29,279 merges, 20,883 backups and 10,630 moves for balance. We wanted 10,000, and have not run them.
+After that fix 1,700 passed without retention, from the same seed, with 29,279 merges, 20,883 backups and 10,630 moves for balance.
 
 One seed in 10,000 used to spoil every copy that stayed just as a move ended. Any change of the store gives a seed other faults, so a kind of schedule now lies in wait for that moment, about eight times in each.
 It found [one loss](bugs/writes-passed-over-the-one-node-with-its-disk.md) in an older rule.
@@ -111,11 +111,31 @@ Odd clusters with counted bytes all came to rest too, but showed three things.
 - A pair that an outage made stays until its versions are dropped.
 - A model's third copy is still written anew. Raising its pair to three copies would copy every version in the pair, and those of other models.
 
-## Two of 10,000 schedules fail
+## What 30,000 schedules found
 
-On 35b31995, `./weft test StoreSimulationTest -Dsimulation.schedules=2000 -Dsimulation.seed=31000000` took three minutes of 20 cores. In two schedules a file was on none of its holders. **Neither is traced, so each may be a loss.**
+On 35b31995, `./weft test StoreSimulationTest -Dsimulation.schedules=2000 -Dsimulation.seed=31000000` failed two of 10,000 schedules. We traced each by printing every change of the file's group and copies.
 
-| Test | Seed | The file |
-|---|--:|---|
-| `takesBackTheCopyOfALeaver` | 31001094 | A leased manifest of a triple, at 194 s |
-| `losesNothingWhileFilesAreMergedBalancedAndBackedUp`, which has no retention | 31001083 | A committed manifest of a pair, at 88 s |
+**Seed 31001094 was a loss:** [a write relied on a node whose mislaid disk had held nothing](bugs/writes-relied-on-a-node-whose-mislaid-disk-held-nothing.md).
+
+**In seed 31001083 the saboteur broke its own rule.** We first suspected a move, but the group never moved, and the store deleted no copy.
+
+| At | |
+|--:|---|
+| 40.9 s | A node is paused while the snapshot for its pin is on its way |
+| 43.2 s | One disk of a pair is lost, and the leader with it. The new leader changes no group before it is cut off, at 54.1 s |
+| 45.6 s | The catalog stops naming the file |
+| 60.2 s | The saboteur believes that nobody needs the file, and kills the pair's other disk |
+| 86.9 s | The node wakes and gets its pin, so the ledger counts the file as owed |
+
+Both copies failed before one was repaired, which [no promise covers](../docs/guarantees.md#what-weft-assumes). The saboteur now also spares the last copy of what such a snapshot names, and notes its strikes on those files like any others. `StoreSaboteurTest` arranges the moment.
+What the store owes is unchanged. A write whose receipts are on their way to a paused node could raise the same false alarm, but has not.
+
+| Safeguard removed, in 60 schedules without retention | Failed before | Fail now |
+|---|--:|--:|
+| Waiting for every node with pins | 17 | 17 |
+| Reporting a guarded pin after it is closed | 2 | 2 |
+| Moving uncommitted files with their group | 6 | 6 |
+| Ending a move only once nothing is missing | 4 | 4 |
+
+**New seeds lost no file.** 8,000 schedules from 46,000,000 passed before any of these changes. 12,000 from 47,000,000 and above ran with the fix for writes and the old saboteur. In two of them [a restore gave up on a few dead disks](bugs/restore-gave-up-on-a-few-dead-disks.md).
+With that fixed, both pass, and so do 300 schedules of `BackupSimulationTest` from 48,000,000. Each of these faults showed only once in several thousand schedules, so rarer ones may be left.
