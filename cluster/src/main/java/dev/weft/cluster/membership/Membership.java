@@ -50,6 +50,14 @@ public interface Membership {
         return verdict(id).isFitFor(duty);
     }
 
+    /** Those of the candidates that are fit for a duty, or all of them if none is. */
+    default List<Member> preferFitFor(Duty duty, List<Member> candidates) {
+        List<Member> fit = candidates.stream()
+                .filter(member -> isFitFor(duty, member.id()))
+                .toList();
+        return fit.isEmpty() ? candidates : fit;
+    }
+
     /** Takes this node's evidence to the judges. */
     Observations observations();
 

@@ -50,11 +50,7 @@ public final class CopyLocator {
     }
 
     public List<Member> bestHolders(FileRef file) {
-        List<Member> live = likelyHolders(file);
-        List<Member> well = live.stream()
-                .filter(holder -> cluster.membership().isFitFor(Duty.QUERIES, holder.id()))
-                .toList();
-        return well.isEmpty() ? live : well;
+        return cluster.membership().preferFitFor(Duty.QUERIES, likelyHolders(file));
     }
 
     public Map<FileRef, List<Member>> locate(Collection<FileRef> files) {

@@ -9,7 +9,9 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.CopyPlacement;
@@ -224,8 +226,7 @@ public final class ClusterValidator implements Validator {
 
     /** A file is small beside the work of scoring it, so an even deal matters more than who holds it. */
     private List<Total> scoreAll(List<Scoring> scorings) {
-        Iterator<Member> dealt = Iterators.cycle(
-                node.membership().alive().stream().filter(Member::computes).toList());
+        Iterator<Member> dealt = Iterators.cycle(scoringNodes(node.membership()));
         List<Total> totals = new CopyOnWriteArrayList<>();
         AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
         try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
@@ -245,6 +246,13 @@ public final class ClusterValidator implements Validator {
             }
         }
         return totals;
+    }
+
+    /** A check lasts as long as its slowest file, and a job's commits wait for it. */
+    static List<Member> scoringNodes(Membership membership) {
+        return membership.preferFitFor(
+                Duty.QUERIES,
+                membership.alive().stream().filter(Member::computes).toList());
     }
 
     /** The file's holders stand in for a node that cannot be reached. */

@@ -77,10 +77,7 @@ final class MergeWorkers implements AutoCloseable {
     List<Member> available() {
         List<Member> up =
                 node.membership().alive().stream().filter(Member::takesWork).toList();
-        List<Member> well = up.stream()
-                .filter(member -> node.membership().isFitFor(Duty.QUERIES, member.id()))
-                .toList();
-        return well.isEmpty() ? up : well;
+        return node.membership().preferFitFor(Duty.QUERIES, up);
     }
 
     /** Returns once the step's files are stored, or its node has failed. */
